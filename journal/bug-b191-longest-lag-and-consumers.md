@@ -15,6 +15,6 @@
 
 One test demanded the old behaviour; `AnExemption.…` now makes its checks of an exempt consumer. The oracle demanded it too. It now lets a node erase what its consumer holds only if that block is past the longest lag, and lets "all" leave out only a member that lacks such a block.
 
-**Cost.** A consumer that is past the governors' lag can no longer read on from its own node's copy, unless it is exempt. After an origin's restart, it waits for an absent member anew, for the retention and the lag.
+**Cost.** A consumer that is past the governors' lag can no longer read on from its own node's copy, unless it is exempt. An origin [had to learn that anew](bug-b242-wait-for-all.md) after each restart.
 
 A passed member also erased [the blocks that it never saw committed](bug-b150-last-blocks.md).

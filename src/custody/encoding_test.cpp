@@ -30,6 +30,11 @@ TEST(Note, TellsAnAllowanceOfNothingFromNone) {
     EXPECT_EQ(parse_note(encode(note)), note);
 }
 
+TEST(Note, NamesThoseWhoArePastTheLongestLag) {
+  const Note note{.passed = {MemberId{3}, MemberId{999}}};
+  EXPECT_EQ(parse_note(encode(note)), note);
+}
+
 TEST(Note, SurvivesEncoding) {
   const Note note{1,    {5, 6}, 2,        3,  7,    4,    true, true, true,
                   true, {8, 9}, {11, 12}, 10, true, true, true, 14,   15};

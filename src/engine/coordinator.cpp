@@ -199,14 +199,15 @@ void Coordinator::trim(Instant now) {
   parts_.floor_tally.tick(now);
   for (const ledger::Member* member : context_.roster->everybody())
     parts_.ages.on_voters_word(member->id, parts_.floor_tally.reached(member->id).ripe);
+  const bool is_current = knows_consumers && service_.has_begun() && health_.streams_behind().empty();
   if (knows_consumers) {
-    parts_.announcements.tick(service_.has_begun() && health_.streams_behind().empty(), now);
+    parts_.announcements.tick(is_current, now);
     parts_.watermark_signer.tick(parts_.startup.epoch(), now);
   }
   parts_.floor_signer.tick(parts_.startup.epoch(), knows_consumers, now);
   parts_.floor_taker.tick(now);
   parts_.erasures.tick(now);
-  parts_.absences.tick(now);
+  parts_.absences.tick(is_current, now);
   parts_.trimmer.tick(now);
   parts_.pins.tick(service_.failover().state().has_value(), now);
   parts_.lists.tick(now);

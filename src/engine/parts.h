@@ -133,7 +133,8 @@ struct Parts {
       announcements, floor_tally, lists,  checkpoints, floors, std::bind_front(&Parts::examine, this)};
   custody::Erasures erasures{context, outbox, random, keeper, floor_tally, checkpoints, copies, floors};
   custody::Pins pins{context, ages, consumers, floors, lists, checkpoints};
-  custody::Absences absences{context, [this](MemberId origin) { return commits.point(origin); }};
+  custody::Absences absences{context, last_notes, floors,
+                             [this](MemberId origin) { return commits.point(origin); }};
   custody::Trimmer trimmer{context,
                            outbox,
                            keeper,

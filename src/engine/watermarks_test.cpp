@@ -463,7 +463,23 @@ TEST_F(Watermarks, KeepABacklogAtTheOnlyNeighbourOfAMemberThatIsThreeHopsAway) {
   EXPECT_TRUE(network.run_until_read({kLast}, 0, saved));
 }
 
-using LongestLag = Watermarks;
+class LongestLag : public Watermarks {
+ protected:
+  absl::StatusCode await_all(std::size_t origin = 0) {
+    std::optional<absl::Status> answer;
+    network[origin].await(
+        network.save(origin, ++last_number, "a"), custody::Level::kDeliveredToAll, network.now + 3s,
+        [&](absl::Status status) { answer = std::move(status); }, network.now);
+    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    return answer.value().code();
+  }
+  void restart_and_serve(std::size_t member) {
+    restart(member);
+    ASSERT_TRUE(network.run_until_serving(member));
+  }
+
+  std::uint64_t last_number = 0;
+};
 
 TEST_F(LongestLag, InTimeFreesTheDisksAndTheLaggardIsToldOfItsGap) {
   enact([](ledger::Roster& roster) { roster.longest_lag = 50s; });
@@ -551,18 +567,72 @@ TEST_F(LongestLag, InBytesLeavesOutWhatRestartedVotersKeepOnlyForThemselves) {
   EXPECT_EQ(holders_of(2), but_the_last);
 }
 
+TEST_F(LongestLag, KeepsTheWaitForAllForAMemberThatWasPassedOnlyWhileSuspended) {
+  enact([](ledger::Roster& roster) { roster.longest_lag = 72h; });
+  network.run(3s);
+  suspend(kLast);
+  network.run(3s);
+  network.kill(kLast);
+  network.run(1s);
+  ASSERT_EQ(await_all(), absl::StatusCode::kOk);
+  ASSERT_THAT(holders_of(1), IsEmpty());
+  suspend(kLast, false);
+  for (int round = 0; round < 3; ++round) {
+    network.run(5s);
+    EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+    EXPECT_EQ(await_all(1), absl::StatusCode::kDeadlineExceeded);
+  }
+}
+
+TEST_F(LongestLag, EndsTheWaitForAllAlsoAtIdleAndRestartedOrigins) {
+  enact([](ledger::Roster& roster) { roster.longest_lag = 40s; });
+  network.kill(kLast);
+  network.run(1s);
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+  network.run(10s);
+  for (const std::size_t member : but_the_last) restart_and_serve(member);
+  network.run(45s);
+  EXPECT_EQ(await_all(1), absl::StatusCode::kOk);
+  for (const std::size_t member : but_the_last) restart_and_serve(member);
+  EXPECT_EQ(await_all(), absl::StatusCode::kOk);
+}
+
+TEST_F(LongestLag, KeepsTheWaitForAllAtAnOriginThatMissedAMembersReturn) {
+  enact([](ledger::Roster& roster) { roster.longest_lag = 20s; });
+  network.kill(kLast);
+  network.run(1s);
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+  network.run(30s);
+  ASSERT_EQ(await_all(), absl::StatusCode::kOk);
+  network.kill(0);
+  network.start(kLast);
+  ASSERT_TRUE(network.run_until_held(kLast, 0, 3));
+  network.kill(kLast);
+  restart_and_serve(0);
+  network.run(7s);
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(LongestLag, KeepsTheWaitForAllThoughNewDisksBeginBelowTheFloor) {
+  enact([](ledger::Roster& roster) { roster.longest_lag = 72h; });
+  ASSERT_EQ(await_all(), absl::StatusCode::kOk);
+  ASSERT_THAT(holders_of(1), IsEmpty());
+  network.kill(kLast);
+  for (const std::size_t member : {1, 2, 3, 4, 5, 6}) {
+    network.wipe(member);
+    network.isolate({member});
+    network.start(member);
+    network.run(10s);
+    network.heal();
+    ASSERT_TRUE(network.run_until([&] { return !network[member].is_catching_up(network.now); }));
+    network.run(10s);
+  }
+  EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
+}
+
 TEST_F(LongestLag, EndsTheWaitForAllOnceTheAbsentMemberIsPastIt) {
   enact([](ledger::Roster& roster) { roster.longest_lag = 20s; });
   network.kill(kLast);
-  std::uint64_t number = 0;
-  const auto await_all = [&] {
-    std::optional<absl::Status> answer;
-    network[0].await(
-        network.save(0, ++number, "a"), custody::Level::kDeliveredToAll, network.now + 3s,
-        [&](absl::Status status) { answer = std::move(status); }, network.now);
-    EXPECT_TRUE(network.run_until([&] { return answer.has_value(); }));
-    return answer.value().code();
-  };
   EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);
   network.run(10s);
   EXPECT_EQ(await_all(), absl::StatusCode::kDeadlineExceeded);

@@ -67,12 +67,15 @@ struct AbsencesRecord {
   struct Span {
     std::uint64_t first = 0, last = 0;   // heights
     std::vector<ledger::Digest> hashes;  // from the first on
+    std::uint64_t heard_at = 0;          // the height of the stream when the last of those members was heard
 
     std::uint64_t next() const { return first + hashes.size(); }
   };
   struct Absence {
     std::set<MemberId> members;      // that fell silent together
     std::map<MemberId, Span> spans;  // by origin
+    std::set<MemberId> silent;       // those that have been neither heard nor suspended since
+    std::uint64_t roster_version = 0;
   };
 
   std::vector<Absence> absences;

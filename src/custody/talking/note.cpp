@@ -25,10 +25,10 @@ enum Flag : std::uint16_t {
   kAwaitsFloor = 16384
 };
 
-enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2, kAllowance = 3 };
+enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2, kAllowance = 3, kPassed = 4 };
 
 bool has_extensions(const Note& note) {
-  return note.time_ms > 0 || note.echoed_time_ms > 0 || note.allowance;
+  return note.time_ms > 0 || note.echoed_time_ms > 0 || note.allowance || !note.passed.empty();
 }
 
 std::uint64_t flags_of(const Note& note) {
@@ -59,6 +59,12 @@ Bytes encode(const Note& note) {
   extend(kTime, note.time_ms);
   extend(kEchoedTime, note.echoed_time_ms);
   if (note.allowance) write_extension(writer, kAllowance, [&](Writer& out) { out.varint(*note.allowance); });
+  if (!note.passed.empty()) {
+    write_extension(writer, kPassed, [&](Writer& out) {
+      out.varint(note.passed.size());
+      for (const MemberId member : note.passed) out.varint(index_of(member));
+    });
+  }
   if (has_extensions(note)) end_extensions(writer);
   return bytes;
 }
@@ -92,6 +98,8 @@ std::optional<Note> parse_note(ByteView bytes) {
       if (tag == kTime) note.time_ms = value.varint(INT64_MAX);
       if (tag == kEchoedTime) note.echoed_time_ms = value.varint(INT64_MAX);
       if (tag == kAllowance) note.allowance = value.varint();
+      for (auto left = tag == kPassed ? value.varint(kPassedNamedMax) : 0; left > 0 && value.ok(); --left)
+        note.passed.push_back(member_at(value.varint(UINT16_MAX)));
     });
   }
   if (!reader.done()) return std::nullopt;

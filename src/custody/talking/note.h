@@ -56,10 +56,13 @@ struct Note {
   // The latest time of the sender's blocks, if all are trimmed or about to be.
   std::uint64_t time_ms = 0;
   std::uint64_t echoed_time_ms = 0;  // the highest that the recipient has told, until it has settled
-  bool awaits_floor = false;  // a copy of the sender can go on only from a floor that it has yet to get
+  bool awaits_floor = false;     // a copy of the sender can go on only from a floor that it has yet to get
+  std::vector<MemberId> passed;  // by a voter: the first few whose silence has outlasted the longest lag
 
   bool operator==(const Note&) const = default;
 };
+
+inline constexpr std::size_t kPassedNamedMax = 128;
 
 // From each peer.
 using LastNotes = MemberMap<Note>;

@@ -1,5 +1,7 @@
 #include "custody/trimming/absences.h"
 
+#include "custody/trimming/announcements.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -21,40 +23,85 @@ std::size_t hashes_in(const AbsencesRecord& record) {
 
 }  // namespace
 
-Absences::Absences(const Context& context, CommitPoint commit_point)
+Absences::Absences(const Context& context, const LastNotes& notes, const Floors& floors,
+                   CommitPoint commit_point)
     : context_{context},
+      notes_{notes},
+      floors_{floors},
       commit_point_{std::move(commit_point)},
       record_{parse_record<AbsencesRecord>(context.recall(AbsencesRecord::kName, store::Store::kReplicas))
                   .value_or(AbsencesRecord{})} {
   for (const Absence& absence : record_.absences) {
-    for (const MemberId member : absence.members) peers_[member].is_noted = true;
+    for (const MemberId member : absence.silent) peers_[member].is_noted = true;
   }
 }
 
-void Absences::tick(Instant now) {
+void Absences::tick(bool is_current, Instant now) {
+  has_caught_up_ |= is_current;
+  passed_.clear();
   if (!context_.is_voter(context_.self)) return;
-  for (const MemberId id : context_.peers) {
-    Peer& peer = peers_[id];
-    if (context_.carrier.is_live(id, now)) {
-      peer = {.live_since = std::min(peer.live_since, now), .was_heard = true};
-    } else {
-      peer.live_since = kNever;
-    }
-  }
-  if (!sampled_at_) sampled_at_ = now, earlier_ = latest_ = ends();
+  measure_ends();
+  follow_peers(now);
+  if (roster_version_ != context_.roster->version) follow_roster();
+  if (context_.roster->has_longest_lag()) find_passed();
+  if (!sampled_at_) sampled_at_ = now, earlier_ = latest_ = ends_;
   if (now - *sampled_at_ < context_.periods.lease()) return;
   sampled_at_ = now;
   note_returns(now);
-  note_departures(/*has_waited=*/true);
-  earlier_ = std::exchange(latest_, ends());
+  note_departures(/*has_waited=*/has_caught_up_);
+  earlier_ = std::exchange(latest_, ends_);
   store();
 }
 
-Absences::Heights Absences::ends() const {
-  Heights heights;
-  for (const ledger::Member* member : context_.roster->everybody())
-    heights[member->id] = context_.archive.extent(member->id).end.height;
-  return heights;
+void Absences::measure_ends() {
+  const auto end_of = [&](std::size_t index) { return context_.archive.extent(member_at(index)).end.height; };
+  bool is_same = ends_ && ends_->size() == context_.id_limit;
+  for (std::size_t index = 0; is_same && index < context_.id_limit; ++index)
+    is_same = (*ends_)[index] == end_of(index);
+  if (is_same) return;
+  std::vector<std::uint64_t> ends(context_.id_limit);
+  for (std::size_t index = 0; index < ends.size(); ++index) ends[index] = end_of(index);
+  ends_ = std::make_shared<const std::vector<std::uint64_t>>(std::move(ends));
+}
+
+void Absences::follow_peers(Instant now) {
+  for (const MemberId id : context_.peers) {
+    Peer& peer = peers_[id];
+    const bool is_live = context_.carrier.is_live(id, now);
+    const bool has_spoken = std::exchange(peer.pulse, notes_.of(id).pulse) != notes_.of(id).pulse;
+    if (has_caught_up_ && (has_spoken || (is_live && !peer.heard_at))) peer.heard_at = ends_;
+    peer.live_since = is_live ? std::min(peer.live_since, now) : kNever;
+    if (!(is_live || has_spoken) || !std::exchange(peer.is_noted, false)) continue;
+    for (Absence& absence : record_.absences) is_changed_ |= absence.silent.erase(id) > 0;
+  }
+}
+
+// The floors have not waited for a suspended member, so its silence counts anew from its reinstatement.
+void Absences::follow_roster() {
+  const std::uint64_t before = std::exchange(roster_version_, context_.roster->version);
+  for (const MemberId id : context_.awaited) {
+    const std::uint64_t admitted = admission_of(*context_.roster, id);
+    Peer& peer = peers_[id];
+    if (admitted > before && peer.heard_at) peer.heard_at = ends_;
+    for (Absence& absence : record_.absences) {
+      if (admitted > absence.roster_version && absence.silent.erase(id) > 0)
+        peer.is_noted = false, is_changed_ = true;
+    }
+  }
+}
+
+void Absences::find_passed() {
+  for (const Absence& absence : record_.absences) {
+    const auto is_passed_in = [&](const auto& entry) {
+      return context_.roster->find(entry.first) != nullptr &&
+             floors_.voted(entry.first).tip.height > entry.second.heard_at;
+    };
+    if (std::ranges::none_of(absence.spans, is_passed_in)) continue;
+    for (const MemberId id : absence.silent) {
+      if (context_.is_peer(id) && !context_.roster->find(id)->suspended && passed_.size() < kPassedNamedMax)
+        passed_.push_back(id);
+    }
+  }
 }
 
 // A member waits a lease for the answers, once it has the roster and the floors.
@@ -67,31 +114,40 @@ void Absences::note_returns(Instant now) {
 }
 
 // Those who have been away longest are the first to be passed, so it is later ones that find no place. One
-// that comes and goes takes two places at most.
+// that comes and goes keeps only its first and its last.
 void Absences::note_departures(bool has_waited) {
   if (record_.absences.size() >= kAbsencesMax) return;
-  std::set<MemberId> members;
+  Absence next{.roster_version = roster_version_};
   for (auto& [id, peer] : peers_) {
-    if (peer.live_since != kNever || !(peer.was_heard || has_waited) || std::exchange(peer.is_noted, true))
+    if (peer.live_since != kNever || !(peer.heard_at || has_waited) || !context_.is_peer(id) ||
+        std::exchange(peer.is_noted, true))
       continue;
-    const auto is_of_peer = [id = id](const Absence& it) { return it.members.contains(id); };
-    if (context_.is_peer(id) && std::ranges::count_if(record_.absences, is_of_peer) < 2) members.insert(id);
+    next.members.insert(id);
+    int places = 0;
+    for (Absence& absence : record_.absences) {
+      if (absence.members.contains(id) && ++places > 1) absence.members.erase(id);
+    }
   }
-  if (members.empty()) return;
-  record_.absences.push_back({std::move(members), spans()});
+  if (next.members.empty()) return;
+  next.silent = next.members;
+  for (const ledger::Member* origin : context_.roster->everybody())
+    next.spans[origin->id] = span_of(origin->id, next.members);
+  record_.absences.push_back(std::move(next));
   is_changed_ = true;
 }
 
 // A peer counts as live for less than a lease after its last word. So that came after the earlier sample.
-std::map<MemberId, Absences::Span> Absences::spans() const {
+Absences::Span Absences::span_of(MemberId origin, const std::set<MemberId>& members) const {
+  const std::uint64_t end = context_.archive.extent(origin).end.height;
+  const auto height_in = [&](const Heights& heights) {
+    return !heights ? end : (index_of(origin) < heights->size() ? (*heights)[index_of(origin)] : 0);
+  };
   const std::uint64_t most = std::max(kHashesOfEachMax / context_.id_limit, 2 * kSpareBlocks);
-  std::map<MemberId, Span> spans;
-  for (const auto& [origin, end] : ends()) {
-    const std::uint64_t grown = earlier_.contains(origin) ? end - std::min(earlier_.at(origin), end) : end;
-    const std::uint64_t last = end + kSpareBlocks, count = std::min({grown + 2 * kSpareBlocks, most, last});
-    spans[origin] = {.first = last - count + 1, .last = last};
-  }
-  return spans;
+  const std::uint64_t grown = end - std::min(height_in(earlier_), end), last = end + kSpareBlocks;
+  Span span{.first = last - std::min({grown + 2 * kSpareBlocks, most, last}) + 1, .last = last};
+  for (const MemberId member : members)
+    span.heard_at = std::max(span.heard_at, height_in(peers_.of(member).heard_at));
+  return span;
 }
 
 bool Absences::lets_go(MemberId origin, std::uint64_t height) {
@@ -101,7 +157,7 @@ bool Absences::lets_go(MemberId origin, std::uint64_t height) {
   for (Absence& absence : record_.absences) {
     if (!absence.spans.contains(origin)) continue;
     Span& span = absence.spans.at(origin);
-    if (span.next() <= begin && begin < span.last) span = {.first = begin + 1, .last = span.last};
+    if (span.next() <= begin && begin < span.last) span.first = begin + 1, span.hashes.clear();
     const std::uint64_t last = std::min({span.last, height, commit_point_(origin).height});
     if (span.next() <= begin || span.next() > last || hashes_in(record_) >= kHashesMax) continue;
     read(origin, span.next(), last);

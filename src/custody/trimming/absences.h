@@ -1,54 +1,69 @@
 #pragma once
 
 #include "custody/keeping/records.h"
-#include "custody/state/context.h"
+#include "custody/talking/note.h"
+#include "custody/trimming/floors.h"
 
 namespace tallyrun::custody {
 
-// Lets a member that the floors have passed read all that it holds.
+// A voter's record of where the streams stood when members fell silent. It serves two ends.
 //
 // A node goes away with its last blocks synced, but not yet seen to commit. On its return it asks the voters
-// about them, who may have trimmed them by then. So a voter notes where the streams stood when a member fell
-// silent, and keeps the hashes of the blocks around there when it trims them.
+// about them, who may have trimmed them by then. So a voter keeps the hashes of the blocks around there.
+//
+// A floor above a member's watermark may be that of its lost disk, or older than the member. But only the
+// longest lag lets one pass blocks that came during its silence, in whichever stream.
 class Absences {
  public:
   using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
 
-  Absences(const Context& context, CommitPoint commit_point);
+  Absences(const Context& context, const LastNotes& notes, const Floors& floors, CommitPoint commit_point);
 
-  void tick(Instant now);
+  // It notes nothing until it has been current: the floors pass the ends of a short copy without any lag.
+  void tick(bool is_current, Instant now);
   // False while it still reads hashes of the blocks up to that height.
   [[nodiscard]] bool lets_go(MemberId origin, std::uint64_t height);
   // Of a block that this node has seen commit, and has trimmed.
   std::optional<ledger::Digest> hash_of(MemberId origin, std::uint64_t height) const;
+  // The first few that are still silent, and past the longest lag.
+  const std::vector<MemberId>& passed() const { return passed_; }
 
  private:
   using Absence = AbsencesRecord::Absence;
   using Span = AbsencesRecord::Span;
-  using Heights = std::map<MemberId, std::uint64_t>;  // by origin
+  using Heights = std::shared_ptr<const std::vector<std::uint64_t>>;  // by origin
 
   struct Peer {
     Instant live_since = kNever;
-    bool was_heard = false;  // in this run
-    bool is_noted = false;   // since it was last heard
+    bool is_noted = false;  // since it was last heard
+    Pulse pulse;
+    Heights heard_at;  // null unless that was in this run
   };
 
-  Heights ends() const;
+  void measure_ends();
+  void follow_peers(Instant now);
+  void follow_roster();
+  void find_passed();
   void note_returns(Instant now);
   // `has_waited`: a member that was never heard in this run has had the time.
   void note_departures(bool has_waited);
-  std::map<MemberId, Span> spans() const;
+  Span span_of(MemberId origin, const std::set<MemberId>& members) const;
   void read(MemberId origin, std::uint64_t first, std::uint64_t last);
   void store();
 
   const Context& context_;
+  const LastNotes& notes_;
+  const Floors& floors_;
   const CommitPoint commit_point_;
   AbsencesRecord record_;
   MemberMap<Peer> peers_;
+  std::vector<MemberId> passed_;
+  std::uint64_t roster_version_ = 0;
+  Heights ends_;              // at the last tick
   Heights earlier_, latest_;  // a lease apart
   std::optional<Instant> sampled_at_;
   std::set<MemberId> reading_;  // origins
-  bool is_changed_ = false, is_storing_ = false;
+  bool has_caught_up_ = false, is_changed_ = false, is_storing_ = false;
 };
 
 }  // namespace tallyrun::custody

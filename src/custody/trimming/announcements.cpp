@@ -14,15 +14,14 @@ bool awaits(const ledger::Roster& roster, MemberId member) {
   return roster.find(member) != nullptr && !roster.find(member)->suspended;
 }
 
-// The roster from which on it has been awaited without a break; zero if that is the first.
+}  // namespace
+
 std::uint64_t admission_of(const ledger::Roster& roster, MemberId member) {
   for (const ledger::Roster* step = &roster; step->parent.roster; step = step->parent.roster.get()) {
     if (awaits(*step, member) && !awaits(*step->parent.roster, member)) return step->version;
   }
   return 0;
 }
-
-}  // namespace
 
 ledger::Sequence Announcements::announced(MemberId origin) const {
   return sequence_in(memory_.latest().own, origin);

@@ -5,6 +5,9 @@
 
 namespace tallyrun::custody {
 
+// The roster from which on it has been awaited without a break; zero if that is the first.
+std::uint64_t admission_of(const ledger::Roster& roster, MemberId member);
+
 // Below which batches this node grants its consumers no hold, since its watermarks may go there.
 //
 // A signature outlasts the disk that made it. So an announcement is first published in a list, an attestation

@@ -1,5 +1,6 @@
 #include "custody/trimming/spread.h"
 
+#include "custody/trimming/announcements.h"
 #include "quorum/counting.h"
 
 namespace tallyrun::custody {
@@ -49,20 +50,46 @@ void Spread::follow_roster() {
   const ledger::Sequence confirmed = is_confirmed ? floors_.known(context_.self).tip.next_sequence : 0;
   given_up_.follow_roster({std::max(confirmed, held_by_majority()), std::max(confirmed, held_by_all())});
   uptake_.follow_roster();
-  for (const MemberId peer : context_.peers) {
-    if (context_.roster->find(peer)->suspended) peers_[peer].silent_from.reset();
+  // The floors have not waited for a member while it was suspended, whether it was heard then or not.
+  const std::uint64_t before = std::exchange(roster_version_, context_.roster->version);
+  for (const MemberId peer : context_.awaited) {
+    if (admission_of(*context_.roster, peer) > before) peers_[peer].silent_from.reset();
   }
+  passed_.clear();
+  for (auto& [id, peer] : peers_) peer.passed.clear();
   changed_ = true;
 }
 
 void Spread::on_note(MemberId peer, const Note& note, bool settled, Instant now) {
   peers_[peer].silent_from = saver_.saved().next_sequence;
+  peers_[peer].heard_at = now;
+  if (note.roster_version == roster_version_) peers_[peer].passed = note.passed;
+  if (!note.passed.empty() || !passed_.empty()) count_passed(now);
   const ledger::Sequence next = note.held.next;
   if (!settled || next < ledger::kFirstSequence || next > saver_.saved().next_sequence)
     return credit(peer, note, false, now);
   if (note.held == peers_[peer].on_log) return credit(peer, note, true, now);
   const std::optional<ledger::Mark> mark = saver_.mark_before(next);
   mark ? credit(peer, note, mark == note.held.mark, now) : look_up(peer, note);
+}
+
+// This node may have started since, or have saved nothing. It takes a quorum, since a voter that was down may
+// have missed a member's return.
+void Spread::count_passed(Instant now) {
+  const auto is_heard = [&](MemberId peer) {
+    return peers_.of(peer).heard_at > now - context_.periods.lease();
+  };
+  std::map<MemberId, std::size_t> namings;
+  for (const MemberId voter : context_.other_voters) {
+    if (!is_heard(voter)) continue;
+    for (const MemberId member : std::set(peers_.of(voter).passed.begin(), peers_.of(voter).passed.end()))
+      ++namings[member];
+  }
+  std::vector<MemberId> passed;
+  for (const auto& [member, count] : namings) {
+    if (count >= context_.quorum_peers && !is_heard(member)) passed.push_back(member);
+  }
+  changed_ |= std::exchange(passed_, passed) != passed;
 }
 
 // Of a peer that is far behind. Its notes go on coming, so it does not matter that some are passed over.
@@ -192,8 +219,10 @@ ledger::Sequence Spread::held_by_majority() const {
 // longest lag lets one pass batches that were saved during its silence.
 ledger::Sequence Spread::held_by_all() const {
   std::vector<MemberId> awaited = context_.awaited;
-  std::erase_if(awaited,
-                [&](MemberId peer) { return peers_.of(peer).silent_from.value_or(UINT64_MAX) < past_lag_; });
+  std::erase_if(awaited, [&](MemberId peer) {
+    return peers_.of(peer).silent_from.value_or(UINT64_MAX) < past_lag_ ||
+           std::ranges::binary_search(passed_, peer);
+  });
   return std::max(past_lag_, held_by(awaited.size(), awaited));
 }
 

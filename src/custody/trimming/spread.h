@@ -64,6 +64,8 @@ class Spread {
     bool is_astray = false;
     std::optional<ledger::Sequence>
         silent_from;  // where the log ended when it was last heard, or first awaited
+    Instant heard_at = kLongAgo;
+    std::vector<MemberId> passed;  // as in its last note
   };
   // Those who await one level.
   struct Queue {
@@ -82,6 +84,7 @@ class Spread {
   ledger::Sequence held_by_majority() const;
   ledger::Sequence held_by_all() const;
   void follow_floor();
+  void count_passed(Instant now);
   void release(Queue& queue, ledger::Sequence held);
   void refuse_beyond_end(Queue& queue);
   void expire(Queue& queue, Instant now);
@@ -95,6 +98,8 @@ class Spread {
   GivenUp given_up_{context_};
   ledger::Sequence committed_ = 0;
   ledger::Sequence past_lag_ = 0;  // the voters have given up the batches before it, under a longest lag
+  std::vector<MemberId> passed_;   // by the word of a quorum; sorted
+  std::uint64_t roster_version_ = 0;
   Queue for_majority_{Level::kHeldByMajority}, for_all_{Level::kDeliveredToAll},
       for_commit_{Level::kCommitted};
   std::size_t lookups_ = 0;
