@@ -366,19 +366,23 @@ TEST_F(OrderOnSmallDisks, HasEveryBatchWhileAConsumerKeepsThemFull) {
   for (const std::size_t node : kAll) EXPECT_EQ(network_.state(node), custody::State::kDiskFull);
 }
 
-// Which members have the small disks.
-class OrderUnderOverload : public OrderOnSmallDisks, public testing::WithParamInterface<Members> {};
-INSTANTIATE_TEST_SUITE_P(Disks, OrderUnderOverload, testing::Values(Members{0, 1, 2, 3}, Members{0, 1}));
+// Which members have the small disks, and the bytes of a batch.
+class OrderUnderOverload : public OrderOnSmallDisks,
+                           public testing::WithParamInterface<std::tuple<Members, std::size_t>> {};
+INSTANTIATE_TEST_SUITE_P(Disks, OrderUnderOverload,
+                         testing::Combine(testing::Values(Members{0, 1, 2, 3}, Members{0, 1}),
+                                          testing::Values(8000, 8008, 9500)));
 
 TEST_P(OrderUnderOverload, GoesBeforeNewBatches) {
   give_room(1'000'000'000);
-  for (const std::size_t node : GetParam())
+  const auto& [small, bytes] = GetParam();
+  for (const std::size_t node : small)
     network_.node(node).disk.set_capacity(network_.node(node).disk.used_bytes() + 3'000'000);
   // A 64th of a disk holds one batch of each origin.
   Duration behind_max{};
   for (const Instant end = network_.now + 20s; network_.now < end; network_.run(40ms)) {
     for (const std::size_t origin : kAll) {
-      network_.offer(origin, network_.batch(origin, ++numbers_[origin], std::string(8000, 'a')));
+      network_.offer(origin, network_.batch(origin, ++numbers_[origin], std::string(bytes, 'a')));
       behind_max = std::max(behind_max, network_.status(origin).order.value().behind);
     }
   }

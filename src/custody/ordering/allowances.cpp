@@ -3,6 +3,13 @@
 #include "quorum/counting.h"
 
 namespace tallyrun::custody {
+namespace {
+
+// Of the spare room, at each tick. An origin may still use its last allowance while the others get new ones,
+// which count that room as spare again.
+constexpr double kPartSharedOut = 0.5;
+
+}  // namespace
 
 void Allowances::tick(Instant now) {
   if (!context_.roster->order_from) return;
@@ -27,7 +34,8 @@ void Allowances::share_out(const store::Room& room) {
     const store::Extent extent = context_.archive.extent(member.id);
     const std::uint64_t spare = std::max(room.for_stream(extent.bytes()), kept) - kept;
     const double share = (1 / members + static_cast<double>(extent.bytes()) / static_cast<double>(all)) / 2;
-    given_[member.id] = extent.end.offset + static_cast<Offset>(share * static_cast<double>(spare));
+    given_[member.id] =
+        extent.end.offset + static_cast<Offset>(kPartSharedOut * share * static_cast<double>(spare));
     is_short_ |= spare == 0;
   }
 }
