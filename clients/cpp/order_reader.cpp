@@ -1,6 +1,10 @@
 #include "clients/cpp/order_reader.h"
 
+#include <fmt/format.h>
+
 #include <thread>
+
+#include "base/try.h"
 
 namespace tallyrun::client {
 namespace {
@@ -38,17 +42,33 @@ absl::StatusOr<v1::ReadOrderResponse> OrderReader::next() {
       continue;
     }
     tell(response.waiting().reason());
-    // A new call begins at the beginning of the cut.
-    const int repeated = std::min(runs_returned_ - runs_received_, response.runs_size());
-    runs_received_ += response.runs_size();
-    runs_returned_ = std::max(runs_returned_, runs_received_);
-    response.mutable_runs()->DeleteSubrange(0, repeated);
+    TALLYRUN_TRY(skip_returned(response));
     if (!response.digest().empty()) {
       after_ = {response.cut(), response.digest()};
-      runs_returned_ = runs_received_ = 0;
+      returned_.clear();
+      runs_received_ = 0;
     }
     if (!response.runs().empty() || !response.digest().empty()) return response;
   }
+}
+
+// A new call begins at the beginning of the cut, and may have reached a node that has another of that number.
+absl::Status OrderReader::skip_returned(v1::ReadOrderResponse& response) {
+  int repeated = 0;
+  for (; repeated < response.runs_size() && runs_received_ < returned_.size(); ++repeated, ++runs_received_) {
+    if (response.runs(repeated).hash() != returned_[runs_received_]) break;
+  }
+  const bool goes_on = repeated < response.runs_size() || !response.digest().empty();
+  if (goes_on && runs_received_ < returned_.size()) {
+    context_->TryCancel();
+    reader_.reset();
+    return absl::FailedPreconditionError(
+        fmt::format("the part of cut {} that was read comes from another history", response.cut()));
+  }
+  response.mutable_runs()->DeleteSubrange(0, repeated);
+  for (const v1::Run& run : response.runs()) returned_.push_back(run.hash());
+  runs_received_ += static_cast<std::size_t>(response.runs_size());
+  return absl::OkStatus();
 }
 
 }  // namespace tallyrun::client

@@ -22,18 +22,22 @@ class OrderReader {
   ~OrderReader();
 
   // The next part of a cut. The last has a digest, and may have no runs. It waits for as long as it takes,
-  // and an error is final.
+  // and an error is final. Discard the parts of an unfinished cut then: they may be of another history.
   absl::StatusOr<v1::ReadOrderResponse> next();
   // After the last whole cut: what to store with that cut's effects.
   const OrderPosition& position() const { return after_; }
 
  private:
+  absl::Status skip_returned(v1::ReadOrderResponse& response);
+
   Node node_;
   OrderPosition after_;
   OnWait on_wait_;
   std::string waiting_;
-  // Of the next cut: so many runs were returned, and so many have come in this call.
-  int runs_returned_ = 0, runs_received_ = 0;
+  // Of the next cut: the block hashes of the runs that were returned, and how many runs this call has
+  // brought.
+  std::vector<std::string> returned_;
+  std::size_t runs_received_ = 0;
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientReader<v1::ReadOrderResponse>> reader_;
 };

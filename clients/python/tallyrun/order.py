@@ -1,7 +1,7 @@
 """Reads all streams in the network's one order. See order.proto."""
 
 import time
-from typing import Callable, Iterator, NamedTuple
+from typing import Callable, Iterator, NamedTuple, Sequence
 
 import grpc
 
@@ -9,7 +9,8 @@ from .errors import CursorError, reason_of
 from .node import PASSING, RECONNECT_SECONDS, Cursor, Node, Position
 from .process import check_own, is_inherited, own
 from .subscriber import Batch, take_runs
-from .v1.order_pb2 import ReadOrderRequest
+from .v1.delivery_pb2 import Run
+from .v1.order_pb2 import ReadOrderRequest, ReadOrderResponse
 
 # Refusals that may pass, or may need an operator: the node does not know this user, or has enough readers.
 _LASTING = "without TLS", "too many calls"
@@ -21,16 +22,26 @@ class CutPart(NamedTuple):
     digest: bytes  # empty unless the cut ends with these batches
 
 
+def _skip_yielded(response: ReadOrderResponse, yielded: list[bytes], runs_before: int) -> Sequence[Run]:
+    """A new call may have reached a node that has another cut of that number."""
+    repeated = yielded[runs_before:runs_before + len(response.runs)]
+    is_shorter = response.digest and runs_before + len(response.runs) < len(yielded)
+    if is_shorter or any(run.hash != it for run, it in zip(response.runs, repeated)):
+        raise CursorError("failed_precondition",
+                          f"the part of cut {response.cut} that was read comes from another history")
+    return response.runs[len(repeated):]
+
+
 def read_order(node: Node, after: int = 0, digest: bytes = b"",
                on_wait: Callable[[str], None] = lambda reason: None) -> Iterator[CutPart]:
     """Iterates for ever over the cuts after that one, across restarts of the node. A large cut has several parts.
 
     Store a cut's number and digest with its effects, and go on from those. Raises CursorError if the network has no
-    order, the digest is of another history, or the next cut is trimmed.
+    order, the digest is of another history, or the next cut is trimmed. Discard the parts of an unfinished cut then.
 
     Now and then a cut has no batches. `on_wait` is told why the node waits, and "" once that is over.
     """
-    runs_yielded = 0  # of the next cut, which a new call sends again
+    yielded: list[bytes] = []  # the block hashes of the next cut's runs, which a new call sends again
     cursor: Cursor = {}
     waiting = ""
     while True:
@@ -40,11 +51,11 @@ def read_order(node: Node, after: int = 0, digest: bytes = b"",
             for response in call:
                 if response.waiting.reason != waiting:
                     on_wait(waiting := response.waiting.reason)
-                runs = response.runs[runs_yielded - runs_received:]
+                runs = _skip_yielded(response, yielded, runs_received)
                 runs_received += len(response.runs)
-                runs_yielded = max(runs_yielded, runs_received)
+                yielded += [run.hash for run in runs]
                 if response.digest:
-                    after, digest, runs_yielded, runs_received = response.cut, response.digest, 0, 0
+                    after, digest, yielded, runs_received = response.cut, response.digest, [], 0
                 for run in runs:
                     cursor.setdefault(run.origin, Position(run.first_sequence))
                 if runs or response.digest:
