@@ -12,7 +12,7 @@ std::vector<Bytes> examples() {
   heights.raise(member_at(2), 7);
   const std::vector<MemberId> rota{member_at(0), member_at(2)};
   Page page = Page::first(kNetwork, Cut::first(0));
-  page.append(kNetwork, {1, heights, heights, {{0, 1}, 3}, rota, {{member_at(1), {{0, 1}}}}});
+  page.append(kNetwork, {1, heights, heights, {{0, 1}, 3}, rota, {{member_at(1), {{0, 1}}}}, /*mark=*/9});
   Bytes without_checksum = encode(page);
   without_checksum.resize(without_checksum.size() - sizeof(ledger::Digest));
   return {encode(Entry{Word{{0, 1}, 2}, Proposal{{{0, 1}, 3}, heights}}),

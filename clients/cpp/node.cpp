@@ -199,10 +199,12 @@ absl::Status Node::rewind(const std::string& consumer, const ledger::Cursor& cur
   return send_commit(std::move(request));
 }
 
-absl::Status Node::commit_cut(const std::string& consumer, std::uint64_t cut, bool rewind) const {
+absl::Status Node::commit_cut(const std::string& consumer, std::uint64_t cut, bool rewind,
+                              const std::string& digest) const {
   v1::CommitRequest request = commit_request(consumer, {}, false);
   request.clear_cursor();
   request.set_cut(cut);
+  request.set_cut_digest(digest);
   request.set_rewind(rewind);
   return send_commit(std::move(request));
 }

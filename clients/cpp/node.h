@@ -71,8 +71,9 @@ class Node {
   // `only_these_streams`. It moves no position back, nor beyond what the node has.
   absl::Status commit(const std::string& consumer, const ledger::Cursor& cursor,
                       bool only_these_streams = false) const;
-  // The same for a reader of the order that has stored this cut.
-  absl::Status commit_cut(const std::string& consumer, std::uint64_t cut, bool rewind = false) const;
+  // The same for a reader of the order that has stored this cut. A digest of another history is refused.
+  absl::Status commit_cut(const std::string& consumer, std::uint64_t cut, bool rewind = false,
+                          const std::string& digest = {}) const;
   // A commit that may also move positions back.
   absl::Status rewind(const std::string& consumer, const ledger::Cursor& cursor,
                       bool only_these_streams = false) const;

@@ -48,7 +48,7 @@ def hold_back_trimming(node: tallyrun.Node, can_read: threading.Event, books: Bo
     while not can_read.is_set() and not has_nothing_to_read(node.status(), books.position()[0]):
         can_read.wait(1)
     while True:
-        node.commit_cut("settlement", books.position()[0], rewind=True)  # the books may come from a backup
+        node.commit_cut("settlement", *books.position(), rewind=True)  # the books may come from a backup
         time.sleep(2)
 
 

@@ -181,6 +181,16 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
   });
 }
 
+absl::Status check_cut_digest(const engine::Engine& engine, const v1::CommitRequest& request) {
+  if (request.cut_digest().empty()) return absl::OkStatus();
+  if (request.cut_digest().size() != sizeof(ledger::Digest))
+    return absl::InvalidArgumentError("a cut's digest has 32 bytes");
+  const absl::StatusOr<custody::OrderPosition> own = engine.position_after_cut(request.cut());
+  TALLYRUN_TRY(own);
+  if (as_text(own->digest) == request.cut_digest()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("cut {} comes from another history", request.cut()));
+}
+
 void commit_cut(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewinds>& rewinds, Call& call,
                 const v1::CommitRequest& request) {
   if (request.has_cursor() || request.only_these_streams())
@@ -190,6 +200,8 @@ void commit_cut(Backend& backend, const Budget& cursors, const std::shared_ptr<R
                                  reply = Reply{call}]() mutable {
     const absl::StatusOr<ledger::Cursor> cursor = backend.engine().cursor_after_cut(request.cut());
     if (!cursor.ok()) return reply(for_client(cursor.status()));
+    if (const absl::Status same = check_cut_digest(backend.engine(), request); !same.ok())
+      return reply(for_client(same));
     *request.mutable_cursor() = rpc::to_message(*cursor);
     reply.post([&backend, cursors, rewinds, request](Call& call) {
       commit(backend, cursors, rewinds, call, request);

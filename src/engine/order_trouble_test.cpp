@@ -416,24 +416,6 @@ TEST_F(OrderThatStoodUntilTheDisksWereFull, GoesOnByItself) {
   expect_all_to_go_on();
 }
 
-using KnownIssueOfEqualCounts = OneOrder;
-
-// As after all members have been restored from backups.
-TEST_F(KnownIssueOfEqualCounts, ADigestTellsAnotherHistory) {
-  network_.start_all();
-  pay({0}, 1);
-  expect_one_order({0});
-
-  TestNetwork restored{4};
-  ledger::Roster first = *network_.roster;
-  restored.found(first);
-  restored.start_all();
-  restored.save(0, 1, "another payment");
-  ASSERT_TRUE(restored.run_until([&] { return restored.status(0).order.value().cut == 1; }));
-  const absl::Status status = restored[0].subscribe_in_order(books_[0].position, [] {})->read(1).status();
-  EXPECTED_TO_FAIL(EXPECT_TRUE(absl::IsFailedPrecondition(status)));
-}
-
 TEST_F(OneOrder, SaysThatItIsThisNodeWhichLacksAStream) {
   network_.start_all();
   network_.passes = [](std::size_t, std::size_t to, ByteView datagram) {

@@ -15,9 +15,10 @@ inline constexpr FeatureLevel kLevelOfTrimNotes =
 inline constexpr FeatureLevel kLevelOfLongestLag = 3;
 inline constexpr FeatureLevel kLevelOfOrder = 4;  // entries in blocks, and the log of cuts
 inline constexpr FeatureLevel kLevelOfGapBudget = 4;
+inline constexpr FeatureLevel kLevelOfMarkedCuts = 5;  // a cut's digest covers its blocks
 
 // The highest that this program has, and that of a new network.
-inline constexpr FeatureLevel kFeatureLevel = kLevelOfOrder;
+inline constexpr FeatureLevel kFeatureLevel = kLevelOfMarkedCuts;
 
 // UNIMPLEMENTED if this program lacks it.
 absl::Status check_feature_level(std::uint64_t level);

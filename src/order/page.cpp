@@ -1,5 +1,6 @@
-//     page   = number batches digest:32 count batches* heights slot rota count stance* checksum:32
+//     page   = number batches digest:32 count batches* heights slot rota count stance* marks? checksum:32
 //     stance = member entered:slot accepted:slot proposed:slot
+//     marks  = mark:8 for each cut after the first, unless all are zero, as below feature level 5
 //     stable = count (member height)* page
 //
 // Later counts of batches are what they add to those before. The checksum is the SHA-256 of the rest.
@@ -13,24 +14,38 @@ namespace {
 // The open page is written whole every second, at about a byte for each count.
 constexpr std::size_t kCountsMax = 32 << 10, kMilestonesMax = 1024;
 
+bool has_marks(const Page& page) {
+  return std::ranges::any_of(page.marks, [](ledger::Mark mark) { return mark != 0; });
+}
+
 }  // namespace
 
-Milestone Milestone::next(const ledger::NetworkId& network, const Counts& later) const {
+Milestone Milestone::next(const ledger::NetworkId& network, const Counts& later, ledger::Mark mark) const {
   Bytes bytes;
   Writer out{bytes};
   write_heights(out, batches);  // so a page's last digest proves where the page begins
   write_heights(out, later);
+  if (mark != 0) out.fixed(mark);
   return {number + 1, later, ledger::Hasher{"tallyrun cut v1", network}.bytes(digest).bytes(bytes).finish()};
 }
 
 Page Page::first(const ledger::NetworkId& network, const Cut& start) {
-  return {{{start.number, start.batches, Milestone{}.next(network, start.batches).digest}}, start};
+  return {{{start.number, start.batches, Milestone{}.next(network, start.batches, 0).digest}}, start};
+}
+
+Page Page::up_to(const Cut& cut) const {
+  Page page{milestones, cut, marks};
+  page.marks.resize(cut.number - milestones.front().number);
+  page.milestones.resize(page.marks.size() + 1);
+  page.last.mark = 0;
+  return page;
 }
 
 void Page::append(const ledger::NetworkId& network, const Cut& cut) {
   TALLYRUN_CHECK(cut.number == last.number + 1);
-  milestones.push_back(milestones.back().next(network, cut.batches));
+  milestones.push_back(milestones.back().next(network, cut.batches, cut.mark));
   last = cut;
+  marks.push_back(std::exchange(last.mark, 0));
 }
 
 bool Page::is_full() const {
@@ -62,6 +77,9 @@ Bytes encode(const Page& page) {
     out.varint(index_of(member));
     for (const Slot& slot : {Slot{stance.entered}, stance.accepted, stance.proposed}) write_slot(out, slot);
   }
+  if (has_marks(page)) {
+    for (const ledger::Mark mark : page.marks) out.fixed(mark);
+  }
   out.bytes(ledger::sha256(bytes));
   return bytes;
 }
@@ -75,7 +93,7 @@ std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes)
   for (auto left = in.varint(kMilestonesMax); left > 0 && in.ok(); --left) {
     if (page.is_full()) return std::nullopt;
     const Milestone& before = page.milestones.back();
-    page.milestones.push_back(before.next(network, read_heights(in, before.batches)));
+    page.milestones.push_back({before.number + 1, read_heights(in, before.batches)});
   }
   page.last = {page.milestones.back().number, read_heights(in), page.milestones.back().batches, read_slot(in),
                read_rota(in)};
@@ -83,7 +101,12 @@ std::optional<Page> parse_page(const ledger::NetworkId& network, ByteView bytes)
     const MemberId member = member_at(in.varint(UINT16_MAX));
     page.last.stances[member] = {read_slot(in).term, read_slot(in), read_slot(in)};
   }
-  if (!in.done()) return std::nullopt;
+  const bool is_marked = in.left() > 0;
+  for (std::size_t index = 1; index < page.milestones.size() && in.ok(); ++index) {
+    const ledger::Mark mark = page.marks.emplace_back(is_marked ? in.fixed<ledger::Mark>() : 0);
+    page.milestones[index] = page.milestones[index - 1].next(network, page.milestones[index].batches, mark);
+  }
+  if (!in.done() || is_marked != has_marks(page)) return std::nullopt;
   return page;
 }
 

@@ -10,18 +10,21 @@ namespace tallyrun::order {
 struct Milestone {
   std::uint64_t number = 0;
   Counts batches;
-  ledger::Digest digest{};  // of those, and of the counts and the digest before
+  ledger::Digest digest{};  // of those, of the cut's mark, and of the counts and the digest before
 
-  Milestone next(const ledger::NetworkId& network, const Counts& later) const;
+  Milestone next(const ledger::NetworkId& network, const Counts& later, ledger::Mark mark) const;
   bool operator==(const Milestone&) const = default;
 };
 
 struct Page {
   std::vector<Milestone> milestones;  // the first is the last of the page before
-  Cut last;
+  Cut last;                           // without its mark
+  std::vector<ledger::Mark> marks;    // of the cuts after the first
 
   static Page first(const ledger::NetworkId& network, const Cut& start);
   Page next() const { return {{milestones.back()}, last}; }
+  // As it was when that cut was its last.
+  Page up_to(const Cut& cut) const;
   void append(const ledger::NetworkId& network, const Cut& cut);
   bool is_full() const;
   // Whether it has another cut of that number.

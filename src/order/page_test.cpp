@@ -24,6 +24,22 @@ TEST(Page, ProvesWhereItBeginsByItsLastDigest) {
   EXPECT_NE(parse_page(kNetwork, encode(forged)).value().milestones.back(), page.milestones.back());
 }
 
+TEST(Page, KeepsItsMarksAndProvesThemByItsLastDigest) {
+  Page page = Page::first(kNetwork, cut_with(0, 5));
+  page.append(kNetwork, cut_with(1, 6));
+  const Page unmarked = page;
+  Cut marked = cut_with(2, 9);
+  marked.mark = 77;
+  page.append(kNetwork, marked);
+  ASSERT_EQ(parse_page(kNetwork, encode(page)), page);
+  EXPECT_EQ(page.up_to(marked), page);
+  EXPECT_EQ(page.up_to(cut_with(1, 6)), unmarked);
+
+  Page forged = page;
+  ++forged.marks.back();
+  EXPECT_NE(parse_page(kNetwork, encode(forged)).value().milestones.back(), page.milestones.back());
+}
+
 TEST(Page, IsRefusedIfItGoesOnOnceItIsFull) {
   Cut wide = cut_with(0, 1);
   wide.batches.raise(member_at(20'000), 1);

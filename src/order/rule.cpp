@@ -19,6 +19,12 @@ bool is_sound_rota(const std::vector<MemberId>& rota, const quorum::Configuratio
 
 }  // namespace
 
+ledger::Mark mark_of_cut(const std::map<MemberId, ledger::Mark>& grown) {
+  ledger::Hasher hasher;
+  for (const auto& [origin, mark] : grown) hasher.fixed<std::uint64_t>(index_of(origin)).fixed(mark);
+  return ledger::mark_of(hasher.finish());
+}
+
 MemberId opener_of(const Term& term, const quorum::Configuration& configuration) {
   return configuration.voters[term.number % configuration.voters.size()];
 }
@@ -38,12 +44,12 @@ void Rule::on_configuration(const quorum::Configuration& configuration) {
   configurations_.push_back(configuration);
 }
 
-void Rule::on_block(MemberId origin, std::uint64_t batches, const Entry& entry) {
+void Rule::on_block(MemberId origin, std::uint64_t batches, const Entry& entry, ledger::Mark mark) {
   testimonies_.resize(std::max(testimonies_.size(), index_of(origin) + 1), Testimony{});
   Testimony& testimony = testimonies_[index_of(origin)];
   const auto end = ends_.find(origin);
   const bool has_ended = end != ends_.end() && end->second <= testimony.end();
-  has_ended ? testimony.append(batches, {}) : testimony.append(batches, entry);
+  has_ended ? testimony.append(batches, mark, {}) : testimony.append(batches, mark, entry);
   weights_[origin] += kWeightOfBlock + (entry.proposal ? sizeof(Height) * entry.proposal->heights.size() : 0);
   committed_.raise(origin, testimony.end());
 }
@@ -195,18 +201,24 @@ void Rule::decide(const Slot& slot, std::vector<Cut>& cuts) {
 }
 
 void Rule::number(const Slot& slot, std::vector<Cut>& cuts) {
+  const Heights& before = cut_of(decided_);
   const Heights& heights = cut_of(slot);
-  const bool is_numbered = is_worth_a_cut(cut_of(decided_), heights);
   decided_ = slot;
-  if (!is_numbered) return;
+  if (!is_worth_a_cut(before, heights)) return;
   numbered_ = heights;
   weights_.clear();
   Cut& cut = cuts.emplace_back(Cut{++number_, heights, {}, slot, terms_.at(slot.term).rota});
+  std::map<MemberId, ledger::Mark> grown;
   for (std::size_t index = 0; index < heights.size(); ++index) {
-    const Stance& stance = testimonies_[index].stance_at(heights.of(member_at(index)));
-    if (stance != Stance{}) cut.stances[member_at(index)] = stance;
-    cut.batches.raise(member_at(index), testimonies_[index].batches_through(heights.of(member_at(index))));
+    const MemberId origin = member_at(index);
+    const Testimony& testimony = testimonies_[index];
+    const Stance& stance = testimony.stance_at(heights.of(origin));
+    if (stance != Stance{}) cut.stances[origin] = stance;
+    cut.batches.raise(origin, testimony.batches_through(heights.of(origin)));
+    if (cut.batches.of(origin) > testimony.batches_through(before.of(origin)))
+      grown[origin] = testimony.mark_at(heights.of(origin));
   }
+  cut.mark = mark_of_cut(grown);
 }
 
 void Rule::forget() {

@@ -27,11 +27,15 @@ struct Cut {
   Slot slot;
   std::vector<MemberId> rota;
   std::map<MemberId, Stance> stances;  // at those heights, of the streams that have said anything
+  ledger::Mark mark = 0;  // of the batches that it adds, or zero. The rule needs none to begin anew
 
   // Where the order begins, under the voters of that generation.
   static Cut first(Generation generation) { return {.slot = {{generation}}}; }
   bool operator==(const Cut&) const = default;
 };
+
+// A cut's, from the marks of the streams to which it adds batches. Each stands for its stream so far.
+ledger::Mark mark_of_cut(const std::map<MemberId, ledger::Mark>& grown);
 
 MemberId opener_of(const Term& term, const quorum::Configuration& configuration);
 
@@ -44,7 +48,7 @@ class Rule {
   // That of the next generation, from the first of the network on.
   void on_configuration(const quorum::Configuration& configuration);
   // The block after `committed().of(origin)`.
-  void on_block(MemberId origin, std::uint64_t batches, const Entry& entry);
+  void on_block(MemberId origin, std::uint64_t batches, const Entry& entry, ledger::Mark mark = 0);
   // A former member's stream has ended there, and so has left every term. Should the governors move that end,
   // the entries beyond it do not count.
   void on_stream_end(MemberId origin, Height last);

@@ -4,10 +4,11 @@
 
 namespace tallyrun::order {
 
-void Testimony::append(std::uint64_t batches, const Entry& entry) {
+void Testimony::append(std::uint64_t batches, ledger::Mark mark, const Entry& entry) {
   ++end_;
-  totals_.push_back(
-      {totals_.back().batches + batches, totals_.back().requests + (entry.asks_for_cut ? 1 : 0)});
+  const Totals before = totals_.back();
+  totals_.push_back({before.batches + batches, before.requests + (entry.asks_for_cut ? 1 : 0),
+                     batches > 0 ? mark : before.mark});
   Stance next = stance();
   if (entry.word && *entry.word > next.word()) {
     next.entered = entry.word->term;

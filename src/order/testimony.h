@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "ledger/tip.h"
 #include "order/entry.h"
 
 namespace tallyrun::order {
@@ -29,7 +30,7 @@ class Testimony {
       : end_{base}, stances_{{base, stance}}, totals_{{batches}} {}
 
   // The stream's next block.
-  void append(std::uint64_t batches, const Entry& entry);
+  void append(std::uint64_t batches, ledger::Mark mark, const Entry& entry);
   // The entries beyond that height no longer count, though the blocks do. It returns whether there were any.
   bool retract_above(Height height);
   // Nobody will ask about less than this height.
@@ -45,6 +46,8 @@ class Testimony {
   // Null if it has none for that slot or a later one, but for the forgotten.
   const Made* first_proposal_from(const Slot& slot) const;
   std::uint64_t batches_through(Height height) const { return totals_through(height).batches; }
+  // Of the last block up to there that has batches. Zero if that is not after the base.
+  ledger::Mark mark_at(Height height) const { return totals_through(height).mark; }
   // Whether the blocks after the first height, up to the second, have a batch or a request for a cut.
   bool asks_for_cut(Height after, Height through) const {
     return through > after && totals_through(through) != totals_through(after);
@@ -58,6 +61,7 @@ class Testimony {
 
   struct Totals {
     std::uint64_t batches = 0, requests = 0;
+    ledger::Mark mark = 0;
 
     bool operator==(const Totals&) const = default;
   };

@@ -1,14 +1,19 @@
 """The one order, through the command and the Python client."""
 
+import itertools
 import json
 import subprocess
 import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
+import grpc
 import tallyrun
 from deadlines import deadline
 from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
-from tallyrun.v1.order_pb2 import ReadOrderRequest
+from tallyrun.v1.order_pb2 import ReadOrderRequest, ReadOrderResponse
+from tallyrun.v1.order_pb2_grpc import OrderServicer, add_OrderServicer_to_server
 
 
 def save(member, payload):
@@ -39,7 +44,10 @@ class Order(unittest.TestCase):
         lines = run(PROGRAM, "tail", "--config", members[3].config, "--ordered", "--after", last, "-n", 1, "--json")
         self.assertEqual([json.loads(line).get("cut") for line in lines.splitlines()], [None, last + 1])
 
-        members[3].node.commit_cut("books", last)
+        with self.assertRaisesRegex(tallyrun.Error, "another history"):
+            members[3].node.commit_cut("books", last, bytes(31) + b"x")
+        self.assertEqual(members[3].node.consumers(), [])
+        members[3].node.commit_cut("books", last, digest)
         (consumer,) = members[3].node.consumers()
         self.assertEqual([each.next_sequence for each in consumer.cursor.positions], [2] * 4)
 
@@ -95,6 +103,40 @@ class Order(unittest.TestCase):
         run(PROGRAM, "roster", "apply", "--config", members[0].config, cwd=home)
         eventually(lambda: members[2].node.status().roster_version == 2)
         self.assertEqual(read(members[2], 1)[0], {1: ["between"]})
+
+
+class BreakingNode(OrderServicer):
+    """Its first call breaks after two runs of cut 1. Later calls give that cut whole, with a run for each letter."""
+
+    def __init__(self, later):
+        self.later, self.calls = later, itertools.count()
+
+    def Read(self, request, context):
+        is_first = next(self.calls) == 0
+        for sequence, letter in enumerate("ab" if is_first else self.later, 1):
+            each = {"first_sequence": sequence, "hash": letter.encode() * 32, "batches": [{"payload": letter.encode()}]}
+            yield ReadOrderResponse(cut=1, runs=[each])
+        if not is_first:
+            yield ReadOrderResponse(cut=1, digest=bytes(32))
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the node stops")
+
+
+class WithinACut(unittest.TestCase):
+    def read_from(self, later):
+        server = grpc.server(ThreadPoolExecutor(2))
+        add_OrderServicer_to_server(BreakingNode(later), server)
+        address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+        server.start()
+        self.addCleanup(server.stop, None)
+        return "".join(read(SimpleNamespace(node=self.enterContext(tallyrun.Node(address))), 0)[0][1])
+
+    def test_a_reader_goes_on_after_a_broken_call(self):
+        for later in "ab", "abc":
+            self.assertEqual(self.read_from(later), later)
+
+    def test_it_does_not_join_the_parts_of_two_histories(self):
+        for later in "xbc", "axc", "a", "":
+            self.assertRaisesRegex(tallyrun.CursorError, "another history", self.read_from, later)
 
 
 if __name__ == "__main__":

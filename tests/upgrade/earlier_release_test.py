@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import tomllib
@@ -9,10 +10,11 @@ import unittest
 from pathlib import Path
 
 import tallyrun
+from deadlines import deadline
 from loaded_network import END, LoadedNetwork
-from network import PROGRAM, eventually, lay_out, run, start
+from network import PATIENCE, PROGRAM, eventually, lay_out, run, start
 
-# `make earlier` builds them: the release before this one, and the last that had a lower feature level.
+# `make earlier` builds them: the release before this one, and the last that had no order.
 EARLIER = Path(os.environ["TALLYRUN_EARLIER"])
 LOWER_LEVEL = Path(os.environ["TALLYRUN_LOWER_LEVEL"])
 
@@ -22,7 +24,8 @@ class Upgrade(LoadedNetwork):
         members = start(lay_out(self, size, *options, program=program))
         self.home = members[0].home.parent
         self.first_roster = (self.home / "roster.toml").read_text()
-        self.level = members[0].node.status().roster_feature_level + 1
+        self.first_level = members[0].node.status().roster_feature_level
+        self.level = int(re.search(r"feature level (\d+)", run(PROGRAM, "--version"))[1])
         return members
 
     def roster(self, *words, expect=0):
@@ -85,6 +88,31 @@ class WithTheOrder(Upgrade):
         self.replace(d, PROGRAM)
         self.check_the_order(self.check_the_record(), after=cut)
 
+    def test_the_level_rises_while_it_runs(self):
+        a, b, c, d = members = self.found(4, "--ordered", program=EARLIER)
+
+        def pay_and_read(payload, after=0, digest=b""):
+            run(PROGRAM, "submit", "--config", a.config, "--wait", "committed", "--timeout", PATIENCE, payload)
+            (position,) = {position_after(payload, member, after, digest) for member in members}
+            return position
+
+        early = pay_and_read("early")
+        for member in members:
+            member.stop(signal.SIGTERM)
+            member.program = PROGRAM
+            start([member])
+        self.wait_for_releases(a, [self.level] * 4)
+        self.enact(a, "set-feature-level", self.level)
+        self.wait_for_level(members)
+        pay_and_read("marked", *early)
+
+        b.stop(signal.SIGKILL)
+        shutil.rmtree(b.home / "data/replicas")
+        start([b])
+        c.stop(signal.SIGKILL)
+        start([c])
+        pay_and_read("late", *early)
+
 
 class ThereAndBack(Upgrade):
     def test_members_go_back_until_the_level_rises_and_the_order_then_begins(self):
@@ -106,13 +134,13 @@ class ThereAndBack(Upgrade):
         self.roster("set-feature-level", self.level)
         self.sign()
         self.replace(a, PROGRAM, signal.SIGKILL)
-        self.wait_for_releases(c, [self.level, self.level - 1] * 2)
+        self.wait_for_releases(c, [self.level, self.first_level] * 2)
         self.assertIn("On an earlier release: node1, node3.", self.apply(c, expect=1))
         self.assertIn("awaits node1 and node3", run(PROGRAM, "status", "--config", c.config))
         self.replace(b, PROGRAM)
         self.replace(d, PROGRAM)
         self.wait_for_releases(c, [self.level] * 4)
-        self.assertEqual({it.roster_feature_level for it in self.statuses(members)}, {self.level - 1})
+        self.assertEqual({it.roster_feature_level for it in self.statuses(members)}, {self.first_level})
         self.apply(c)
         self.wait_for_level(members)
 
@@ -141,7 +169,7 @@ class LeftBehind(Upgrade):
         self.roster("set-feature-level", self.level)
         self.roster("suspend", "--amend", "node3")
         self.sign()
-        self.wait_for_releases(ready[0], [self.level] * 3 + [self.level - 1])
+        self.wait_for_releases(ready[0], [self.level] * 3 + [self.first_level])
         self.apply(ready[0])
         self.wait_for_level(ready)
         self.enact(ready[0], "begin-order", "--config", ready[0].config)
@@ -209,6 +237,15 @@ def state_of(member):
 
 def peer_address(member):
     return tomllib.loads((member.home.parent / "roster.toml").read_text())["member"][0]["address"]
+
+
+@deadline(PATIENCE, "a batch to be ordered")
+def position_after(payload, member, after, digest):
+    is_read = False
+    for part in tallyrun.read_order(member.node, after, digest):
+        is_read |= any(batch.payload == payload.encode() for batch in part.batches)
+        if is_read and part.digest:
+            return part.cut, part.digest
 
 
 def ordered(member, after=0):

@@ -168,9 +168,9 @@ class Node:
         )
         self._commit(request)
 
-    def commit_cut(self, consumer: str, cut: int, *, rewind: bool = False) -> None:
-        """As `commit`, for a reader of the order that has stored this cut."""
-        self._commit(delivery_pb2.CommitRequest(consumer=consumer, cut=cut, rewind=rewind))
+    def commit_cut(self, consumer: str, cut: int, digest: bytes = b"", *, rewind: bool = False) -> None:
+        """As `commit`, for a reader of the order that has stored this cut. A digest of another history is refused."""
+        self._commit(delivery_pb2.CommitRequest(consumer=consumer, cut=cut, cut_digest=digest, rewind=rewind))
 
     def _commit(self, request: delivery_pb2.CommitRequest) -> None:
         request.fence = 0

@@ -103,9 +103,7 @@ std::optional<order::Page> CutLog::page_at(std::uint64_t number) const {
   const std::lock_guard lock{mutex_};
   const auto cut = std::ranges::find(latest_, number, &order::Cut::number);
   if (cut == latest_.end() || number <= first_of(unfiled_.back())) return std::nullopt;
-  order::Page page{unfiled_.back().milestones, *cut};
-  page.milestones.resize(number - first_of(page) + 1);
-  return page;
+  return unfiled_.back().up_to(*cut);
 }
 
 bool CutLog::has_page(std::uint64_t last) const {

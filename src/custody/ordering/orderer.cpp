@@ -22,12 +22,16 @@ void Orderer::follow_roster() {
   if (!context_.roster->order_from) return;
   std::vector<quorum::Configuration> generations;
   Resumptions resumptions;
+  marked_from_.reset();
   for (const ledger::Roster* step : context_.roster->chain()) {
     // What the voters have said before a resumption is of an earlier generation, and so counts for nothing.
     const bool resumes = step->parent.roster && step->order_resumed != step->parent.roster->order_resumed;
+    // Nodes learn of a level at different cuts, but agree on the first cut of a generation.
+    const bool begins_marks = !marked_from_ && step->feature_level >= ledger::kLevelOfMarkedCuts;
     if (const auto its = quorum::Configuration::of(*step);
-        generations.empty() || its != generations.back() || resumes)
+        generations.empty() || its != generations.back() || resumes || begins_marks)
       generations.push_back(its);
+    if (begins_marks) marked_from_ = static_cast<order::Generation>(generations.size() - 1);
     if (auto resumption = resumes ? Resumption::between(*step->parent.roster, *step) : std::nullopt) {
       fetcher_.allow_short_page(resumption->named().number);
       resumptions.add(*std::move(resumption), static_cast<order::Generation>(generations.size() - 1));
@@ -118,7 +122,7 @@ Bytes Orderer::resumption() const {
         {commits_.point(origin), context_.archive.extent(origin).whole_from(), floors_.known(origin).tip},
         [](const ledger::Tip& one, const ledger::Tip& other) { return one.height < other.height; });
   }
-  return Resumption::propose(context_.network, log_.last_as_page(), tips);
+  return Resumption::propose(*context_.roster, log_.last_as_page(), tips);
 }
 
 // Their copies have gone on from a floor.
@@ -265,7 +269,10 @@ Instant Orderer::next_deadline() const {
 void Orderer::decide() {
   for (std::size_t index = 0; index < context_.id_limit; ++index)
     running_->transcript.follow(member_at(index), commits_.point(member_at(index)));
-  for (const order::Cut& cut : running_->rule.poll()) log_.append(cut);
+  for (order::Cut& cut : running_->rule.poll()) {
+    if (!marked_from_ || cut.slot.term.generation < *marked_from_) cut.mark = 0;
+    log_.append(cut);
+  }
   if (stored_.ok()) store_cuts();
 }
 

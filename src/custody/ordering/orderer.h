@@ -115,8 +115,9 @@ class Orderer {
   CutFetcher fetcher_;
   CutDebt debt_{context_, outbox_, log_};
   std::optional<Running> running_;
-  std::uint64_t begun_in_ = 0;  // the roster's version
-  order::Counts awaited_;       // they were committed at that time, and no cut has them all
+  std::uint64_t begun_in_ = 0;                    // the roster's version
+  std::optional<order::Generation> marked_from_;  // earlier cuts are stored without their marks
+  order::Counts awaited_;                         // they were committed at that time, and no cut has them all
   Instant awaited_since_ = kNever, warned_of_ = kNever;
   Instant had_blocks_at_ = kNever;
   Instant current_at_ = kNever;  // for the first time

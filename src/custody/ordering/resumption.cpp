@@ -3,14 +3,17 @@
 namespace tallyrun::custody {
 
 // The new cut's slot is not known before the roster commits, so its place carries that of the cut before.
-Bytes Resumption::propose(const ledger::NetworkId& network, order::Page own,
+Bytes Resumption::propose(const ledger::Roster& roster, order::Page own,
                           const std::map<MemberId, ledger::Tip>& tips) {
   order::Cut next{own.last.number + 1, own.last.heights, own.last.batches, own.last.slot};
+  std::map<MemberId, ledger::Mark> grown;
   for (const auto& [origin, tip] : tips) {
     next.heights.raise(origin, tip.height);
     next.batches.raise(origin, tip.next_sequence - ledger::kFirstSequence);
+    if (next.batches.of(origin) > own.last.batches.of(origin)) grown[origin] = tip.mark;
   }
-  own.append(network, next);
+  if (roster.feature_level >= ledger::kLevelOfMarkedCuts) next.mark = order::mark_of_cut(grown);
+  own.append(roster.network, next);
   return encode(own);
 }
 

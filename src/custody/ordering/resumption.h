@@ -15,7 +15,7 @@ struct Resumption {
   std::uint64_t agreed = 0;
 
   // What the governors sign, to go on after the last cut of `own` with a cut at those tips.
-  static Bytes propose(const ledger::NetworkId& network, order::Page own,
+  static Bytes propose(const ledger::Roster& roster, order::Page own,
                        const std::map<MemberId, ledger::Tip>& tips);
   // Nothing unless `next` resumes the order.
   static std::optional<Resumption> between(const ledger::Roster& before, const ledger::Roster& next);

@@ -21,7 +21,7 @@ void Transcript::on_stored(const Stored& stored) {
   for (ledger::Sequence next = stored.first_sequence; const auto& [tip, seal] : stored.blocks) {
     const auto entry = stored.entries.find(tip.height);
     notes.push_back({tip.height, tip.next_sequence - std::exchange(next, tip.next_sequence),
-                     entry != stored.entries.end() ? entry->second : Bytes{}});
+                     ledger::mark_of(tip.hash), entry != stored.entries.end() ? entry->second : Bytes{}});
   }
   while (notes.size() > std::max(kNotesOfEachMin, kNotesMax / context_.id_limit)) notes.pop_front();
 }
@@ -46,7 +46,7 @@ void Transcript::follow(MemberId origin, const ledger::Tip& committed) {
 void Transcript::give(MemberId origin, const Note& note) {
   if (note.height != rule_.committed().of(origin) + 1) return;
   const order::Entry entry = parse(note.entry);
-  rule_.on_block(origin, note.batches, entry);
+  rule_.on_block(origin, note.batches, entry, note.mark);
   if (entry.checkpoint) checkpoints_[origin] = {note.height, *entry.checkpoint};
 }
 
@@ -59,7 +59,8 @@ void Transcript::read(MemberId origin, order::Height through) {
           const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
           if (!block.ok()) break;
           const ByteView entry = block->entry.view();
-          notes.push_back({height, block->batches.size(), {entry.begin(), entry.end()}});
+          notes.push_back(
+              {height, block->batches.size(), ledger::mark_of(block->hash), {entry.begin(), entry.end()}});
           bytes += block->bytes.size();
         }
         return notes;

@@ -35,6 +35,7 @@ class Transcript {
   struct Note {
     order::Height height = 0;
     std::uint64_t batches = 0;
+    ledger::Mark mark = 0;
     Bytes entry;
   };
 
