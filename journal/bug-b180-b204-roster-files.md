@@ -10,7 +10,17 @@
 
 **Tests.** `ARosterFile.…`, and the two outside scripts.
 
+## A standby, or an empty disk
+
+An outside test of that fix found that these know no watermark or floor when they take the file, and so passed it.
+
+Now the voters judge a beginning too (`ordering/beginning.cpp`). They refuse it if a floor has passed it, or the watermarks of all members that floors wait for. The node that proposes it applies the same test at each tick.
+It then gives the proposal up and says so, since that would hold back its watermarks for good.
+
+A voter cannot go by its own watermark, as the operator's node does. A beginning is sound while one member's consumer holds its batches, and all other watermarks may have passed it by then.
+
+**Tests.** `ARosterFile.ThatComesTooLateIsRefusedOnAnEmptyDiskToo`, and `ALateBeginning.IsTakenWhileAConsumerHoldsItsBatches` for the opposite mistake.
+
 ## What is left
 
-An outside test of the fix found that a standby and an empty disk know no watermark or floor when they take the file, and so pass it.
-The voters should refuse a beginning below a floor that they know. The node must then also give up its proposal, which holds back its watermarks. That was not tried.
+An archive of 0.5.0 still ends with "malformed block" when the order begins. A node cannot refuse it with a better message: its `FetchBlocks` has the same fields as that of 0.6.0, which must go on working.

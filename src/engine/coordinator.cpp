@@ -17,9 +17,11 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
     return parts_.commits.write_votes(occasion.peer, occasion.room, occasion.follows_heartbeat,
                                       occasion.is_thrifty, text);
   });
+  const auto allows = [this](const ledger::Roster& next) {
+    return parts_.beginning.allows_vote_for(next) && parts_.standstill.allows_vote_for(next);
+  };
   parts_.succession.decide_with({std::bind_front(&custody::Freezes::propose, &parts_.freezes),
-                                 std::bind_front(&custody::Freezes::agrees_to, &parts_.freezes),
-                                 std::bind_front(&custody::Standstill::allows_vote_for, &parts_.standstill),
+                                 std::bind_front(&custody::Freezes::agrees_to, &parts_.freezes), allows,
                                  std::bind_front(&custody::Standstill::on_moved, &parts_.standstill)});
   follow_roster(now);
   parts_.trimmer.recall_omissions();
@@ -173,6 +175,7 @@ void Coordinator::tick(Instant now) {
   parts_.orphan_holder.tick(now);
   parts_.follower.tick(now);
   parts_.orderer.tick([this] { return health_.streams_behind(); }, now);
+  parts_.beginning.tick();
   parts_.standstill.tick(now);
   parts_.allowances.tick(now);
   disputes_.tick(now);

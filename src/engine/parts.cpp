@@ -73,24 +73,10 @@ std::optional<ledger::Checkpoint> Parts::checkpoint_at_end(MemberId origin) cons
   return saver.checkpoint();
 }
 
-// Once this node has the proposal, its watermarks wait there. Until then they may have gone on by a round.
 absl::Status Parts::check_start_of_order(const ledger::Roster& offered) const {
   if (!offered.commit && offered.parent.digest == context.roster->digest())
     TALLYRUN_TRY(standstill.check(offered));
-  if (!offered.order_from || context.roster->order_from) return absl::OkStatus();
-  const auto is_settled = [](const ledger::Roster* step) { return step->order_from && step->commit; };
-  if (std::ranges::any_of(offered.chain(), is_settled)) return absl::OkStatus();
-  for (const ledger::Member* member : context.roster->everybody()) {
-    const std::uint64_t given_up =
-        std::max(lists.watermarks_of(context.self).of(member->id).height, floors.height(member->id));
-    if (custody::start_in(offered, member->id) >= given_up) continue;
-    return absl::FailedPreconditionError(
-        fmt::format("the order would begin at batches of {} that are past the retention; run `tallyrun "
-                    "roster begin-order` again, "
-                    "and apply the roster within the retention",
-                    member->name));
-  }
-  return absl::OkStatus();
+  return beginning.check_offer(offered);
 }
 
 void Parts::on_settling(custody::Startup::Disk disk, Instant now) {

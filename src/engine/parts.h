@@ -14,6 +14,7 @@
 #include "custody/leaving/handover.h"
 #include "custody/leaving/shortfalls.h"
 #include "custody/ordering/allowances.h"
+#include "custody/ordering/beginning.h"
 #include "custody/ordering/orderer.h"
 #include "custody/orphans/follower.h"
 #include "custody/orphans/fresh_numbers.h"
@@ -204,6 +205,7 @@ struct Parts {
                            shortcut,  std::bind_front(&Parts::on_settling, this)};
   custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
+  custody::Beginning beginning{context, rosters, floors, lists};
   custody::Standstill standstill{context, outbox, rosters, cuts};
   custody::Orderer orderer{context,  outbox,  random, downloads, saver,      commits,
                            branches, rosters, floors, ages,      standstill, cuts};

@@ -1,7 +1,6 @@
 // A roster that comes in a node's file is judged like one that an operator applies.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 #include "ledger/roster_chain.h"
 
@@ -49,16 +48,37 @@ TEST_F(ARosterFile, ThatIsRefusedIsAnErrorUnlikeOneThatLagsBehind) {
   EXPECT_EQ(network[1].take_roster_file(first, network.now), absl::OkStatus());
 }
 
-using KnownIssueOfALateBeginning = ARosterFile;
-
-TEST_F(KnownIssueOfALateBeginning, IsRefusedOnAnEmptyDiskToo) {
+TEST_F(ARosterFile, ThatComesTooLateIsRefusedOnAnEmptyDiskToo) {
   network.wipe(1);
   const auto first = std::exchange(network.roster, too_late());
   network.start(1);
   network.roster = first;
   network.run(30s);
   ASSERT_EQ(network.state(1), custody::State::kServing);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(network[0].roster()->order_from));
+  EXPECT_FALSE(network[0].roster()->order_from);
+  EXPECT_THAT(network.node(1).log, testing::HasSubstr("past the retention"));
+
+  network.save(0, 2, "new");
+  EXPECT_TRUE(network.run_until_trimmed(1, 0, 3));
+  ledger::Roster next = ledger::child_of(first);
+  next.retention = 6s;
+  next.sign(test_key(0, kGovernorKey));
+  ASSERT_EQ(network[1].set_roster(ledger::share(std::move(next)), network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until([&] { return network[0].roster()->retention == 6s; }));
+}
+
+TEST(ALateBeginning, IsTakenWhileAConsumerHoldsItsBatches) {
+  TestNetwork network{4};
+  network.set_retention(5s);
+  network.start_all();
+  ASSERT_TRUE(network.run_until([&] { return network.commit(1, "books", {}).ok(); }));
+  network.save(0, 1, "old");
+  network.run(30s);
+  ledger::Roster next = ledger::child_of(network.roster);
+  next.order_from.emplace();
+  next.sign(test_key(0, kGovernorKey));
+  ASSERT_EQ(network[1].set_roster(ledger::share(std::move(next)), network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until([&] { return network.status(0).order && network.status(0).order->cut > 0; }));
 }
 
 }  // namespace

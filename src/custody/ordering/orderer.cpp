@@ -1,5 +1,7 @@
 #include "custody/ordering/orderer.h"
 
+#include "custody/ordering/beginning.h"
+
 namespace tallyrun::custody {
 namespace {
 
@@ -7,11 +9,6 @@ namespace {
 constexpr Duration kBetweenPollsMin = 4ms, kBetweenPollsMax = order::Voter::kSlotSpan / 4;
 
 }  // namespace
-
-order::Height start_in(const ledger::Roster& roster, MemberId origin) {
-  if (!roster.order_from) return UINT64_MAX;
-  return index_of(origin) < roster.order_from->size() ? (*roster.order_from)[index_of(origin)].height : 0;
-}
 
 order::Height Orderer::needs_above(MemberId origin) const {
   if (running_) return log_.stored(origin);

@@ -16,9 +16,6 @@
 
 namespace tallyrun::custody {
 
-// The height after which that roster begins the order.
-order::Height start_in(const ledger::Roster& roster, MemberId origin);
-
 class Orderer {
  public:
   Orderer(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, Saver& saver,

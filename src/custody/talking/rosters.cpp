@@ -129,6 +129,17 @@ const ledger::Roster* Rosters::proposal() const {
   return step;
 }
 
+void Rosters::give_up_proposal(const absl::Status& why) {
+  outbox_.warn("roster", fmt::format("this node no longer proposes roster {}: {}", proposed_->version,
+                                     std::string{why.message()}));
+  const ledger::Digest given_up = proposal()->digest();
+  proposed_ = nullptr;
+  for (Applicant& applicant : std::exchange(applicants_, {})) {
+    const bool needs_it = applicant.roster->digest() == given_up || applicant.roster->descends_from(given_up);
+    needs_it ? applicant.on_done(why) : applicants_.push_back(std::move(applicant));
+  }
+}
+
 absl::Status Rosters::check_readiness(const ledger::Roster& roster) const {
   if (roster.commit || roster.parent.digest != digest_ ||
       roster.feature_level <= std::max(context_.roster->feature_level, kLevelOfAnyPeer))

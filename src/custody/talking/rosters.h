@@ -43,6 +43,8 @@ class Rosters {
   absl::Status adopt(const Shared& roster, ledger::Source source, Instant now);
   // The same for an operator, who waits until it is in force and either store has it. UNAVAILABLE: not yet.
   void apply(Shared roster, OnDone on_done, Instant now);
+  // The voters will not take it. Operators who wait for it are told that.
+  void give_up_proposal(const absl::Status& why);
   // It continues the one in force.
   void put_in_force(Shared roster, Instant now);
 
