@@ -50,6 +50,19 @@ TEST_F(TwoHistories, HaveOtherDigestsOnceTheLevelHasRisen) {
   EXPECT_TRUE(absl::IsFailedPrecondition(part_ways()));
 }
 
+// A node with little memory reads the counts and marks of older blocks from its disk.
+TEST_F(OneOrder, HasTheSameDigestsAtANodeThatHadNoRoomForItsBacklog) {
+  network_.start_all();
+  pay({0, 1, 2, 3}, 3);
+  expect_one_order({0, 1, 2, 3});
+  network_.kill(3);
+  pay({0, 1, 2}, 150);
+  network_.settings.custody.memory_bytes = 32 << 10;
+  network_.start(3);
+  expect_one_order({0, 1, 2, 3});
+  EXPECT_THAT(network_.node(3).log, testing::Not(testing::HasSubstr("the voters' cut")));
+}
+
 using RisingLevel = OneOrder;
 
 TEST_F(RisingLevel, ChangesTheDigestsAtOneCutWheneverANodeLearnsOfIt) {

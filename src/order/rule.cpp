@@ -35,6 +35,7 @@ Rule::Rule(const Cut& start)
     const auto stance = start.stances.find(member_at(index));
     testimonies_.emplace_back(start.heights.of(member_at(index)), start.batches.of(member_at(index)),
                               stance != start.stances.end() ? stance->second : Stance{});
+    batches_.raise(member_at(index), start.batches.of(member_at(index)));
   }
   terms_[start.slot.term] = {
       .rota = start.rota, .slots = start.slot.index + 1, .cuts = {{start.slot.index, start.heights}}};
@@ -67,7 +68,15 @@ void Rule::on_stream_end(MemberId origin, Height last) {
   opened.cuts.erase(opened.cuts.upper_bound(decided_.index), opened.cuts.end());
 }
 
+void Rule::recall(MemberId origin, Height height, const Testimony::Totals& totals) {
+  const auto missed = to_recall_.find(origin);
+  if (missed == to_recall_.end() || missed->second != height) return;
+  to_recall_.erase(missed);
+  testimonies_[index_of(origin)].recall(height, totals);
+}
+
 std::vector<Cut> Rule::poll() {
+  to_recall_.clear();
   if (decided_.term.generation >= configurations_.size()) return {};
   for (auto& [term, opened] : terms_) extend(term, opened);
   for (const auto& [term, opening] : new_openings()) {
@@ -193,32 +202,47 @@ void Rule::decide(const Slot& slot, std::vector<Cut>& cuts) {
   while (ends.back().term != decided_.term) ends.push_back(terms_.at(ends.back().term).parent);
   for (; !ends.empty(); ends.pop_back()) {
     for (const auto& [index, heights] : terms_.at(ends.back().term).cuts) {
-      if (const Slot step{ends.back().term, index}; decided_ < step && step <= ends.back())
-        number(step, cuts);
+      const Slot step{ends.back().term, index};
+      if (decided_ < step && step <= ends.back() && !number(step, cuts)) return;
     }
   }
   decided_ = slot;
 }
 
-void Rule::number(const Slot& slot, std::vector<Cut>& cuts) {
+// False if it must wait for totals. What leads to a decided slot is decided too, so the rule can stop
+// anywhere.
+bool Rule::number(const Slot& slot, std::vector<Cut>& cuts) {
   const Heights& before = cut_of(decided_);
   const Heights& heights = cut_of(slot);
-  decided_ = slot;
-  if (!is_worth_a_cut(before, heights)) return;
-  numbered_ = heights;
-  weights_.clear();
-  Cut& cut = cuts.emplace_back(Cut{++number_, heights, {}, slot, terms_.at(slot.term).rota});
+  if (!is_worth_a_cut(before, heights)) {
+    decided_ = slot;
+    return true;
+  }
+  Cut cut{number_ + 1, heights, batches_, slot, terms_.at(slot.term).rota};
   std::map<MemberId, ledger::Mark> grown;
   for (std::size_t index = 0; index < heights.size(); ++index) {
     const MemberId origin = member_at(index);
     const Testimony& testimony = testimonies_[index];
-    const Stance& stance = testimony.stance_at(heights.of(origin));
-    if (stance != Stance{}) cut.stances[origin] = stance;
-    cut.batches.raise(origin, testimony.batches_through(heights.of(origin)));
-    if (cut.batches.of(origin) > testimony.batches_through(before.of(origin)))
-      grown[origin] = testimony.mark_at(heights.of(origin));
+    if (const Stance& stance = testimony.stance_at(heights.of(origin)); stance != Stance{})
+      cut.stances[origin] = stance;
+    const std::optional<Height> last = testimony.last_with_batches(before.of(origin), heights.of(origin));
+    if (!last) continue;
+    if (const std::optional<Testimony::Totals> totals = testimony.totals_through(*last)) {
+      cut.batches.raise(origin, totals->batches);
+      grown[origin] = totals->mark;
+    } else {
+      to_recall_[origin] = *last;
+    }
   }
+  if (!to_recall_.empty()) return false;
   cut.mark = mark_of_cut(grown);
+  decided_ = slot;
+  number_ = cut.number;
+  numbered_ = heights;
+  batches_ = cut.batches;
+  weights_.clear();
+  cuts.push_back(std::move(cut));
+  return true;
 }
 
 void Rule::forget() {

@@ -56,6 +56,13 @@ class Rule {
   // Somebody waits to trim a stream up to there. This changes no decision.
   void want_cut_through(MemberId origin, Height height) { wanted_.raise(origin, height); }
 
+  // Of that stream's blocks beyond the last cut, it keeps the totals of only the latest so many. An order
+  // that stands would fill the memory otherwise. A cut that needs others waits until they are recalled.
+  void thin_to(MemberId origin, std::size_t blocks) { testimonies_.at(index_of(origin)).thin_to(blocks); }
+  // The blocks whose totals the last poll has missed.
+  const std::map<MemberId, Height>& to_recall() const { return to_recall_; }
+  void recall(MemberId origin, Height height, const Testimony::Totals& totals);
+
   // The cuts that are newly decided. Each adds a batch, or a request for a cut.
   [[nodiscard]] std::vector<Cut> poll();
 
@@ -103,7 +110,7 @@ class Rule {
   void extend(const Term& term, Opened& opened);
   std::map<Term, const Proposal*> new_openings() const;
   void decide(const Slot& slot, std::vector<Cut>& cuts);
-  void number(const Slot& slot, std::vector<Cut>& cuts);
+  bool number(const Slot& slot, std::vector<Cut>& cuts);
   void forget();
 
   std::vector<quorum::Configuration> configurations_;  // by generation
@@ -114,7 +121,9 @@ class Rule {
   Slot decided_;
   std::uint64_t number_;
   Heights wanted_;
-  Heights numbered_;                         // by the last cut
+  Heights numbered_;  // by the last cut
+  Counts batches_;    // likewise
+  std::map<MemberId, Height> to_recall_;
   std::map<MemberId, std::size_t> weights_;  // about the bytes that have come since
 };
 

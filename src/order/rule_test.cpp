@@ -1,6 +1,7 @@
 #include "order/rule.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "base/random.h"
 
@@ -62,6 +63,20 @@ TEST_F(Scene, ASlotIsDecidedOnceEveryQuorumHasOneThatAcceptedIt) {
   EXPECT_THAT(decided(), IsEmpty());
   say({3}, {0, 1}, 1);
   EXPECT_THAT(decided(), ElementsAre(1));
+}
+
+TEST_F(Scene, AnOrderThatStandsTakesNoMoreMemory) {
+  constexpr Height kBlocks = 1'000'000;
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const std::size_t before = heap_bytes();
+  for (Height block = 1; block < kBlocks; ++block) {
+    save();
+    rule_.thin_to(kSaver, 100);
+  }
+  EXPECT_LT(heap_bytes(), before + 100'000);
+  begin();
+  say({0, 1}, {0, 1}, 1);
+  EXPECT_THAT(decided(), ElementsAre(kBlocks));
 }
 
 TEST_F(Scene, OnlyCutsThatAddABatchAreNumbered) {
@@ -381,8 +396,18 @@ class Obvious {
   std::map<Slot, Chain> chains_;
 };
 
+ledger::Mark mark_of_block(Height height) { return 1000 + height; }
+
+void recall(const Story& story, Rule& rule) {
+  for (const auto& [origin, height] : std::map{rule.to_recall()}) {
+    const auto blocks = std::span{story.streams[index_of(origin)]}.first(height);
+    const auto batches = std::ranges::count(blocks, true, &Story::Block::has_batches);
+    rule.recall(origin, height, {static_cast<std::uint64_t>(batches), mark_of_block(height)});
+  }
+}
+
 // Gives the rule all that lies beyond the start, in a random interleaving.
-std::vector<Cut> read(const Story& story, const Cut& start, Random& random) {
+std::vector<Cut> read(const Story& story, const Cut& start, Random& random, std::size_t kept = SIZE_MAX) {
   Rule rule{start};
   std::vector<Cut> cuts;
   const auto poll = [&] { std::ranges::move(rule.poll(), std::back_inserter(cuts)); };
@@ -393,18 +418,21 @@ std::vector<Cut> read(const Story& story, const Cut& start, Random& random) {
   };
   const auto feed = [&](std::size_t origin, Height blocks) {
     for (Height at = rule.committed().of(member_at(origin));
-         blocks-- > 0 && at < story.streams[origin].size(); ++at)
+         blocks-- > 0 && at < story.streams[origin].size(); ++at) {
       rule.on_block(member_at(origin), story.streams[origin][at].has_batches ? 1 : 0,
-                    story.streams[origin][at].entry);
+                    story.streams[origin][at].entry, mark_of_block(at + 1));
+      rule.thin_to(member_at(origin), kept);
+    }
   };
   for (int step = 0; step < 100; ++step) {
     if (random.chance(0.1)) learn_roster();
+    if (step % 3 == 0) recall(story, rule);
     feed(random.below(story.streams.size()), random.below(random.chance(0.1) ? 50 : 6));
     poll();
   }
   for (std::size_t left = story.configurations.size() + 1; left > 0; --left) learn_roster();
   for (std::size_t origin = 0; origin < story.streams.size(); ++origin) feed(origin, UINT32_MAX);
-  poll();
+  for (poll(); !rule.to_recall().empty(); poll()) recall(story, rule);
   return cuts;
 }
 
@@ -449,6 +477,15 @@ TEST(HostileVoters, GiveEveryReaderTheSameCuts) {
   EXPECT_GT(cuts_in_all, 3000);
   EXPECT_GT(cuts_resumed, 1000);
   EXPECT_GT(terms_in_all, 200);
+}
+
+TEST(ARuleThatKeepsFewTotals, GivesTheSameCuts) {
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    Random random{seed};
+    const Story story{random};
+    const std::vector<Cut> cuts = read(story, Cut::first(0), random);
+    ASSERT_EQ(read(story, Cut::first(0), random, seed % 8), cuts) << seed;
+  }
 }
 
 TEST(Entry, IsReadAsItWasWrittenAndNotInPart) {

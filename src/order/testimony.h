@@ -26,6 +26,12 @@ class Testimony {
     Proposal proposal;
   };
 
+  // Of a stream up to some height.
+  struct Totals {
+    std::uint64_t batches = 0;
+    ledger::Mark mark = 0;  // of the last block that has some; zero if that is not after the base
+  };
+
   explicit Testimony(Height base = 0, std::uint64_t batches = 0, const Stance& stance = {})
       : end_{base}, stances_{{base, stance}}, totals_{{batches}} {}
 
@@ -35,6 +41,10 @@ class Testimony {
   bool retract_above(Height height);
   // Nobody will ask about less than this height.
   void forget_below(Height height);
+  // Keeps the totals of only the latest so many blocks.
+  void thin_to(std::size_t blocks);
+  // The totals through a block that has batches, in place of the last that were recalled.
+  void recall(Height height, const Totals& totals) { recalled_ = {height, totals}; }
 
   Height end() const { return end_; }
   const Stance& stance() const { return stances_.back().stance; }
@@ -45,13 +55,12 @@ class Testimony {
   const std::deque<Made>& proposals() const { return proposals_; }
   // Null if it has none for that slot or a later one, but for the forgotten.
   const Made* first_proposal_from(const Slot& slot) const;
-  std::uint64_t batches_through(Height height) const { return totals_through(height).batches; }
-  // Of the last block up to there that has batches. Zero if that is not after the base.
-  ledger::Mark mark_at(Height height) const { return totals_through(height).mark; }
-  // Whether the blocks after the first height, up to the second, have a batch or a request for a cut.
-  bool asks_for_cut(Height after, Height through) const {
-    return through > after && totals_through(through) != totals_through(after);
-  }
+  // Nothing if they are thinned out, and must be recalled.
+  std::optional<Totals> totals_through(Height height) const;
+  // Of the blocks after the first height, up to the second: the last that has batches.
+  std::optional<Height> last_with_batches(Height after, Height through) const;
+  // Whether those blocks have a batch or a request for a cut.
+  bool asks_for_cut(Height after, Height through) const;
 
  private:
   struct Change {
@@ -59,21 +68,18 @@ class Testimony {
     Stance stance;  // from that block on
   };
 
-  struct Totals {
-    std::uint64_t batches = 0, requests = 0;
-    ledger::Mark mark = 0;
-
-    bool operator==(const Totals&) const = default;
+  // Blocks in a row that all have batches. Voters write few others while the order stands.
+  struct Stretch {
+    Height first = 0, last = 0;
   };
-
-  const Totals& totals_through(Height height) const {
-    return totals_.at(totals_.size() - 1 - (end_ - height));
-  }
 
   Height end_;
   std::deque<Change> stances_;  // never empty
   std::deque<Made> proposals_;
-  std::deque<Totals> totals_;  // through each height up to the end
+  std::deque<Stretch> stretches_;
+  std::deque<Height> requests_;
+  std::deque<Totals> totals_;  // through each of the latest heights, up to the end; never empty
+  std::optional<std::pair<Height, Totals>> recalled_;
 };
 
 }  // namespace tallyrun::order

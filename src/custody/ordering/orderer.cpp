@@ -270,6 +270,7 @@ void Orderer::decide() {
     if (!marked_from_ || cut.slot.term.generation < *marked_from_) cut.mark = 0;
     log_.append(cut);
   }
+  running_->transcript.recall();
   if (stored_.ok()) store_cuts();
 }
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kNotesMax = 16 << 10, kNotesOfEachMin = 32;
 constexpr std::size_t kReadsMax = 4, kReadBytes = 1 << 20;
+// The rule's totals of blocks take a sixteenth of the memory at most.
+constexpr std::size_t kMemoryPerTotals = 16 * sizeof(order::Testimony::Totals);
 // Only a liar's is larger, and the rule ignores it everywhere.
 constexpr std::size_t kEntryBytesMax = 48 << 10;
 
@@ -38,15 +40,38 @@ void Transcript::follow(MemberId origin, const ledger::Tip& committed) {
   const auto next = [&] { return rule_.committed().of(origin) + 1; };
   for (; !notes.empty() && notes.front().height <= std::min(next(), committed.height); notes.pop_front())
     give(origin, notes.front());
-  if (next() <= committed.height && reading_.size() < kReadsMax && !unreadable_.contains(origin) &&
-      reading_.insert(origin).second)
+  if (next() <= committed.height && rule_.to_recall().empty() && begins_read(origin))
     read(origin, committed.height);
+}
+
+void Transcript::recall() {
+  for (const auto& [origin, height] : rule_.to_recall()) {
+    if (!begins_read(origin)) continue;
+    using Totals = std::optional<order::Testimony::Totals>;
+    context_.run(
+        context_.reads_of(origin),
+        [&archive = context_.archive, origin = origin, height = height]() -> Totals {
+          const absl::StatusOr<store::StoredBlock> block = archive.read_block(origin, height);
+          if (!block.ok()) return std::nullopt;
+          return {{block->header.next_sequence() - ledger::kFirstSequence, ledger::mark_of(block->hash)}};
+        },
+        [this, origin = origin, height = height](const Totals& totals, Instant) {
+          reading_.erase(origin);
+          totals ? rule_.recall(origin, height, *totals) : void(unreadable_.insert(origin));
+          on_read_();
+        });
+  }
+}
+
+bool Transcript::begins_read(MemberId origin) {
+  return reading_.size() < kReadsMax && !unreadable_.contains(origin) && reading_.insert(origin).second;
 }
 
 void Transcript::give(MemberId origin, const Note& note) {
   if (note.height != rule_.committed().of(origin) + 1) return;
   const order::Entry entry = parse(note.entry);
   rule_.on_block(origin, note.batches, entry, note.mark);
+  rule_.thin_to(origin, context_.settings.memory_bytes / kMemoryPerTotals / context_.id_limit);
   if (entry.checkpoint) checkpoints_[origin] = {note.height, *entry.checkpoint};
 }
 

@@ -25,6 +25,8 @@ class Transcript {
   void on_stored(const Stored& stored);
   void on_growth(MemberId origin, const ledger::Tip& end);
   void follow(MemberId origin, const ledger::Tip& committed);
+  // Reads the blocks again whose totals the rule has missed.
+  void recall();
   void tick() { unreadable_.clear(); }
   // Whose next committed block could not be read since the last tick.
   const std::set<MemberId>& unreadable() const { return unreadable_; }
@@ -40,6 +42,7 @@ class Transcript {
   };
 
   void give(MemberId origin, const Note& note);
+  bool begins_read(MemberId origin);
   void read(MemberId origin, order::Height through);
 
   const Context& context_;
