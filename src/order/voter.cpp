@@ -191,6 +191,9 @@ bool Voter::has_lost_opener(const Sight& sight) const {
 Term Voter::next_term(const Sight& sight) const {
   const quorum::Configuration& configuration = rule_.configurations().back();
   const Term first{generation(), word_.term.generation == generation() ? word_.term.number + 1 : 1};
+  // At a founding each hears only itself. Those that took their own terms would stay ahead of the one that
+  // opens.
+  if (sight.heard.size() < configuration.quorum) return first;
   for (Term term = first; term.number < first.number + configuration.voters.size(); ++term.number) {
     const MemberId opener = opener_of(term, configuration);
     // Voters that blame each other would pass each other's terms for ever.

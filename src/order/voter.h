@@ -15,7 +15,7 @@ class Voter {
   static constexpr Duration kIdleSpan = 10s;
 
   struct Sight {
-    std::vector<MemberId> heard;  // lately, and this node too; those whose blocks commit soonest are first
+    std::vector<MemberId> heard;  // lately, and this node too; the earlier are the likelier to propose
     Duration round_trip_max{};
     Duration heartbeat{};  // a busy voter repeats its echo so often
     // Forked streams whose last commits other voters may never see. A slot that named those would stall.

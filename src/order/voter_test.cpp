@@ -69,6 +69,7 @@ class Network {
   }
 
   Duration commit_min = 300ms, commit_max = 480ms, missed_after = 1s;
+  Instant deaf_until;     // each node hears only itself
   Duration straggling{};  // of a lagging node's blocks, on their way to the first
   std::function<void(std::size_t origin, Entry&)> tamper = [](std::size_t, Entry&) {};
   std::map<std::size_t, Duration>
@@ -138,7 +139,9 @@ class Network {
     }
     for (const auto& [index, node] : nodes_) {
       read(index, node->rule);
-      const Voter::Ready ready = node->voter.poll(sight, now_);
+      Voter::Sight own = sight;
+      if (now_ < deaf_until) own.heard = {member_at(index)};
+      const Voter::Ready ready = node->voter.poll(own, now_);
       node->echo = ready.echo.value_or(node->echo);
       if ((ready.echo || now_.time_since_epoch() % kHeartbeat == 0s) && !is_mute(index))
         echoes_.emplace_back(now_ + kRoundTrip / 3, member_at(index), node->echo);
@@ -180,6 +183,17 @@ TEST(Voters, OrderEveryBatchWithinThreeCommitsInOneTerm) {
   const Term term = network.term();
   EXPECT_LT(network.run(20s, 50), kUsual);
   EXPECT_EQ(network.term(), term);
+}
+
+TEST(Voters, AllTakePartInTheFirstTermThoughEachBeganAlone) {
+  Network network{13};
+  network.deaf_until += 200ms;
+  std::set<std::size_t> accepting;
+  network.tamper = [&](std::size_t origin, const Entry& entry) {
+    if (entry.word && entry.word->slots > 0) accepting.insert(origin);
+  };
+  network.run(5s, 20);
+  EXPECT_EQ(accepting.size(), 13);
 }
 
 TEST(Voters, WriteNothingWhileIdleAndAreNoSlowerAfterwards) {
