@@ -114,6 +114,39 @@ TEST_F(ACommittedBatch, OutlastsAFalseDeclarationBesideOneHoldersLostReplicas) {
   expect_it_to_stand_once_back(2);
 }
 
+TEST(AWipedNode, AdvisesNoRemovalOfVotersThatMayBeGoingOnWithoutIt) {
+  TestNetwork network{4};
+  network.start_all();
+  network.wipe(0);
+  network.isolate({0});
+  network.start(0);
+  network.run(30s);
+  EXPECT_THAT(network.status(0).detail, HasSubstr("may be going on without this node"));
+  EXPECT_THAT(network.status(0).detail, testing::Not(HasSubstr("remove")));
+}
+
+TEST(Declaration, IsNotAdvisedWhereItWouldBeRefused) {
+  TestNetwork network{4};
+  network.start_all();
+  network.save(1, 1, "a");
+  network.run(2s);
+  // It catches up on its own stream, and on no other.
+  network.wipe(0);
+  network.passes = [](std::size_t, std::size_t to, ByteView datagram) {
+    return to != 0 || !carries_chunk(datagram);
+  };
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.run(2s);
+  network.kill(2);
+  network.kill(3);
+  network.lose_power(0);
+  network.start(0);
+  ASSERT_FALSE(network.run_until_serving(0));
+  ASSERT_TRUE(absl::IsFailedPrecondition(network[0].declare_current(network.now)));
+  EXPECT_THAT(network.status(0).detail, testing::Not(HasSubstr("declare-current")));
+}
+
 TEST(Declaration, LetsOneOfThreeGoOnAfterARebootWhileAnotherIsDown) {
   TestNetwork network{3};
   network.start_all();

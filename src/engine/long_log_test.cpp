@@ -93,6 +93,14 @@ TEST_F(ALongLog, ThatNobodySuppliesIsReportedAsDamage) {
   EXPECT_TRUE(absl::IsDataLoss(network.read(0, 0).status()) || !network.read_all(0).faults.empty());
 }
 
+TEST_F(ALongLog, ThatPeersHoldBringsNoAdviceToGiveItUpHoweverSlowlyItComes) {
+  come_back_empty();
+  ASSERT_TRUE(network.run_until_serving(0));
+  for (int second = 0; second < 40; ++second) save(1), network.run(1s);
+  EXPECT_THAT(network.node(0).log, testing::HasSubstr("still fetching"));
+  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("roster floor")));
+}
+
 TEST_F(ALongLog, GetsItsRoomBeforeNewBatchesDo) {
   come_back_empty();
   network.node(0).disk.set_capacity(1'700'000);

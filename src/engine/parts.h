@@ -161,7 +161,7 @@ struct Parts {
                              signer.on_found(lookup, link);
                              standings.catch_up().on_found(lookup.origin);
                            }};
-  custody::Holes holes{context, commits.record(), floors, feed};
+  custody::Holes holes{context, commits.record(), floors, copies, feed};
   custody::Standings standings{context, outbox, random, keeper, slate, commits, holes, feed};
   custody::Attestations attestations{context, outbox, random, keeper, commits.voting(), standings.catch_up()};
   custody::Attester attester{context,      outbox,        random,   commits.voting(),

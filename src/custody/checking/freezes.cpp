@@ -56,7 +56,8 @@ void Freezes::tick(Instant now) {
     if (now - freeze.since >= patience() && catch_up_.standing(origin) == quorum::Standing::kCurrent)
       sweeper_.withhold(origin);
     freeze.is_due = least(origin, freeze) && has_turn(origin, freeze, now) && !awaits_members(freeze, now);
-    if (now - freeze.missed_at > kLeasesUntilAlarm * context_.periods.lease() &&
+    if (is_cut_off(now)) freeze.cut_off_at = now;
+    if (now - std::max(freeze.missed_at, freeze.cut_off_at) > kLeasesUntilAlarm * context_.periods.lease() &&
         context_.roster->find(context_.self) != nullptr && !std::exchange(freeze.is_reported, true))
       report(origin);
   }
@@ -271,6 +272,10 @@ bool Freezes::agrees_to(ByteView text, bool is_backed) {
       agreed.insert(boundary.origin);
   }
   return !agreed.empty() && agreed.size() == boundaries.size();
+}
+
+bool Freezes::is_cut_off(Instant now) const {
+  return catch_up_.silent_voters(now).size() >= context_.roster->commit_quorum();
 }
 
 void Freezes::report(MemberId origin) {

@@ -51,6 +51,7 @@ class Freezes {
     Instant lacked_at = since;    // when another voter may last have held more
     Instant drained_at = kNever;  // from then on it waits for no more that the origin saved before it knew
     Instant missed_at = since;    // when it last waited for a member to hear of it
+    Instant cut_off_at = since;   // when a quorum may last have ended it without this node hearing
     std::optional<Tenure> tenure;
     quorum::Height least = 0;                             // that it agrees to, in that tenure
     std::pair<ledger::Digest, ledger::Digest> last_read;  // a tip's hash, and what StreamEnd says of it
@@ -61,6 +62,7 @@ class Freezes {
 
   void note_handovers();
   Duration patience() const;
+  bool is_cut_off(Instant now) const;
   Instant last_call(const Freeze& freeze) const;
   bool may_voter_hold_more(MemberId origin, const Freeze& freeze) const;
   bool misses_a_member(MemberId origin, const Freeze& freeze) const;

@@ -59,6 +59,19 @@ void Holes::on_failed(MemberId origin, Range hole) {
       });
 }
 
+std::optional<MemberId> Holes::find_holder(MemberId origin, Range hole) {
+  const store::Extent copy = context_.archive.extent(origin);
+  ledger::Tip& until = streams_.at(origin).asked_until;
+  if (until.offset < hole.end)
+    until = hole.end <= commits_.of(origin).offset ? commits_.of(origin) : copy.end;
+  const ledger::Tip& floor = floors_.known(origin).tip;
+  const ledger::Tip& from =
+      floor.offset <= hole.begin && floor.offset > copy.begin.offset ? floor : copy.begin;
+  return copies_.who_says(origin, [&](const Keeping::Word& word) {
+    return word.kept_from <= from.next_sequence && until.next_sequence <= word.kept;
+  });
+}
+
 void Holes::tell_readers(MemberId origin, const Stream& stream) {
   const std::vector<Range> untried = stream.untried();
   const std::optional<Offset> from = untried.empty() ? std::nullopt : std::optional{untried.front().begin};

@@ -6,19 +6,23 @@
 #include <map>
 
 #include "custody/committing/commits.h"
+#include "custody/trimming/peer_copies.h"
 
 namespace tallyrun::custody {
 
 class Holes {
  public:
-  Holes(const Context& context, const CommitRecord& commits, const Floors& floors, Feed& feed)
-      : context_{context}, commits_{commits}, floors_{floors}, feed_{feed} {}
+  Holes(const Context& context, const CommitRecord& commits, const Floors& floors, PeerCopies& copies,
+        Feed& feed)
+      : context_{context}, commits_{commits}, floors_{floors}, copies_{copies}, feed_{feed} {}
 
   // Asks the stores, and returns the streams that have any.
   std::vector<MemberId> survey();
   // The one to try next, of such a stream.
   Range choose(MemberId origin, Random& random) const;
   void on_failed(MemberId origin, Range hole);
+  // A peer in touch that says it has an intact copy around that hole, or has yet to answer. It asks them all.
+  std::optional<MemberId> find_holder(MemberId origin, Range hole);
 
   std::optional<Range> ending_at(MemberId origin, Offset end) const;
   // And not merely unreadable.
@@ -33,6 +37,7 @@ class Holes {
     std::vector<Range> holes;  // in order
     // By their ends, which every step of mending moves. With the tip before each, once that has been read.
     std::map<Offset, std::optional<ledger::Tip>> failed;
+    ledger::Tip asked_until;  // it stands still, since the peers' words are always a little old
 
     std::vector<Range> untried() const;
   };
@@ -43,6 +48,7 @@ class Holes {
   const Context& context_;
   const CommitRecord& commits_;
   const Floors& floors_;
+  PeerCopies& copies_;
   Feed& feed_;
   std::map<MemberId, Stream> streams_;
 };

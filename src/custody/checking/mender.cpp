@@ -57,8 +57,16 @@ void Mender::begin(MemberId origin, Instant now) {
         std::max(std::exchange(next_steps_[origin], 0), kFirstStepBytes), now);
 }
 
+// A time-out cannot tell a busy network from a block that is gone, and the remedies give batches up.
 void Mender::complain(MemberId origin, const Repair& repair) {
   const bool damaged = holes_.is_damaged(origin, repair.damage);
+  if (const auto holder = damaged ? holes_.find_holder(origin, repair.damage) : std::nullopt) {
+    return outbox_.warn(
+        "damage", origin,
+        fmt::format("still fetching the bytes {} to {} of the stream of {}, which {} may have",
+                    repair.wanted.begin, repair.wanted.end, context_.name_of(origin),
+                    context_.name_of(*holder)));
+  }
   const std::string_view advice =
       !damaged ? "they may be intact here, so look after the disk"
       : origin == context_.self

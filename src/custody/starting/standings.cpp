@@ -139,11 +139,15 @@ absl::Status Standings::declare_current() {
   return std::exchange(is_alone_and_unproven_, false) ? absl::OkStatus() : declared;
 }
 
+bool Standings::knows_disk_is_behind() const {
+  return was_recovering_ ||
+         is_any_stream([&](MemberId origin) { return catch_up_.standing(origin) == Standing::kBehind; });
+}
+
 absl::Status Standings::declare_intact() {
   if (std::ranges::min(catch_up_.hard_state().standings) >= Standing::kIntact)
     return absl::FailedPreconditionError("the node counts as current already");
-  if (was_recovering_ ||
-      is_any_stream([&](MemberId origin) { return catch_up_.standing(origin) == Standing::kBehind; })) {
+  if (knows_disk_is_behind()) {
     return absl::FailedPreconditionError(
         "this disk was empty or old, so the node may lack batches that ledgers have read. "
         "Wait for the voters, or have the governors remove those that are gone for good");

@@ -20,6 +20,8 @@ class Standings {
   void begin(Instant now);
   // The operator's word that the disk has not gone back. Refused where the node knows better.
   absl::Status declare_current();
+  // So it would refuse that.
+  bool knows_disk_is_behind() const;
   // One of the stores held less than it had synced: at this start, or at one that never caught up. A
   // newcomer lacks the past just so.
   bool has_gone_back() const { return has_gone_back_; }

@@ -232,6 +232,19 @@ void Startup::settle(const quorum::EpochProof& proof, Instant now) {
   outbox_.inform("start", fmt::format("epoch {} goes on from sequence {}", epoch_, end().next_sequence));
 }
 
+// Silent voters that make a quorum may well be going on, and a last resort would then split the network.
+std::string_view Startup::advice_on(std::span<const MemberId> silent) const {
+  if (standings_.catch_up().standing(context_.self) == quorum::Standing::kUnproven &&
+      !standings_.knows_disk_is_behind()) {
+    return "if this node last ran on this very disk, and it is not a restored copy, `tallyrun "
+           "declare-current` lets it count itself";
+  }
+  if (silent.size() >= context_.roster->commit_quorum())
+    return "they may be going on without this node, so see their status, and whether it has their addresses "
+           "and newest roster";
+  return "the governors may remove members that are gone for good, which gives up what only they hold";
+}
+
 Hindrance Startup::hindrance(Instant now) const {
   if (is_log_damaged()) {
     return {
@@ -261,13 +274,8 @@ Hindrance Startup::hindrance(Instant now) const {
           "need `tallyrun declare-current`"};
     }
     if (silent.empty()) return {"fetching its own stream from " + context_.names_of(unheard), unheard};
-    const std::string_view advice =
-        catch_up.standing(context_.self) == quorum::Standing::kUnproven
-            ? "; if this node last ran on this very disk, and it is not a restored copy, `tallyrun "
-              "declare-current` lets it count itself"
-            : "; the governors may remove members that are gone for good, which gives up what only they hold";
-    return {fmt::format("too few voters count yet: waiting for an answer from {}{}",
-                        context_.names_of(silent), advice),
+    return {fmt::format("too few voters count yet: waiting for an answer from {}; {}",
+                        context_.names_of(silent), advice_on(silent)),
             silent};
   }
   if (awaits_callers(now))

@@ -75,6 +75,7 @@ class Startup {
   bool recovering() const { return memory_.latest().recovering; }
   const ledger::Checkpoint& floor() const { return floors_.known(context_.self); }
   ledger::Tip end() const { return context_.archive.extent(context_.self).end; }
+  std::string_view advice_on(std::span<const MemberId> silent) const;
   void unsettle(Instant now);
   void look_for_doubt(Instant now);
   void catch_up(Instant now);
