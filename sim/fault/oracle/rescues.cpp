@@ -9,11 +9,10 @@ void RescueOracle::on_dropped(MemberId holder, const Entry& orphan) {
   drops_.push_back({holder, &orphan, world_.timeline.now()});
 }
 
-// In its first epoch an origin has left no orphans.
 void RescueOracle::on_conflict(const Entry& rival) {
   const MemberId origin = rival.origin();
-  world_.trace.expect(rival.block.header.incarnation == 1 || world_.commits.may_be_committed(rival) ||
-                          world_.oracle.record(origin).has_lied || world_.commits.is_beyond_bound(),
+  world_.trace.expect(world_.commits.may_be_committed(rival) || world_.oracle.record(origin).has_lied ||
+                          world_.commits.is_beyond_bound(),
                       "a conflict is final", "{} tells of a conflict with its block {}, which no quorum has",
                       origin, rival.height());
 }

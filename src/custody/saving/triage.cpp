@@ -177,11 +177,10 @@ bool Triage::may_have_forgotten_beyond_end() const {
          retries_.receipt_at(end->tip.next_sequence) == nullptr;
 }
 
-// The batch may be an orphan somewhere. If what excludes it were lost with the disk, it would come back, and
-// its payload would be read twice.
+// The batch may be an orphan somewhere, or another node of this member may have taken over and saved it. If
+// what excludes it then never committed, its payload would be read twice.
 void Triage::refuse_for_good(Submission submission, Reason reason, ledger::Sequence rests_on) {
-  const bool may_be_orphan = saver_.incarnation() > 1;
-  if (rests_on <= committed_ || !may_be_orphan) return refuse(std::move(submission), reason);
+  if (rests_on <= committed_) return refuse(std::move(submission), reason);
   if (!has_room_for_retry()) return refuse(std::move(submission), Reason::kUnchecked);
   submission.batch.payload = {};
   retry_bytes_ += submission.memory_bytes();
