@@ -19,8 +19,23 @@
 
 **Cost.** A standby cannot tell whether its last batches did commit. So one that crashed under load, or runs on a copy, holds up the removal until a failback or an empty disk. A voter that restarts during a planned removal waits up to eight leases for an absent member.
 
-## What is left
+## A late failback
 
-A failback after the retention sets the batch aside, and the handover does not wait for such files. It could, but then any old `*.lost-*` file would stop a removal until a person acts, and the simulated operators would have to learn that. It was not tried.
+**Found by** an outside test of that fix.
+
+**How it showed.** The standby had stood by for longer than the retention. The failback set its batch aside as `*.lost-*`, and the leaver said that it could be removed. `resubmit` then advised cancelling the leave, for which there was no command.
+
+**Cause.** The handover knew of orphans that wait, and not of those that were set aside.
+
+**Fix.** A node counts the files of its own stream that it has set aside, of either kind. They hold up its handover, and a standby reports them like its other batches, until the operator deletes them. `roster leave --cancel` lets the member save them.
+`resubmit --extract` of a log that is in use read only the `*.lost-*` files and exited with 0. It now exits with 1.
+
+**Rejected.** The leaver could save such batches by itself. But they are set aside because a person should decide whether a day-old payment is still wanted.
+
+**Tests.** `ALateFailback.…`, `OrphansAndALeaver.WhoseOwnAreSetAsideHoldItUpUntilTheirFileIsDeleted` and `test_a_log_in_use_may_be_a_standbys`.
+
+**Cost.** Any such file, however old, stops a planned removal until a person acts. So does that of a revoked producer's batch. The leaver's status says what to do.
+
+## What is left
 
 A disk that nobody has heard from cannot hold up a removal: a site that has been down ever since the failover, a standby on 0.6.0, or a holder that is away throughout. Its node names the batches when it returns.

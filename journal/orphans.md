@@ -31,7 +31,7 @@ Offering the digests first, and fetching only what is missing, is the next step 
 Three things differ from the first design.
 
 - **A conflict waits for a commit.** A is an orphan under number 7. Another client saves B as 7, and A's client is told `conflict`, so it signs its payment as 8. The disk is lost again, with B.
-  A comes back, and the payment is read twice (`BUG_CONFLICT_BEFORE_COMMIT`). So `conflict`, `overtaken` and every verdict now rest on committed blocks. In a first epoch they need not wait.
+  A comes back, and the payment is read twice (`BUG_CONFLICT_BEFORE_COMMIT`). So `conflict`, `overtaken` and every verdict now rest on committed blocks. That holds [in a first epoch too](bug-b229-conflict-at-a-cut-off-node.md).
 - **Fresh numbers depend on the epoch.** A fixed leap gives two starts in a row the same numbers (`BUG_FRESH_IGNORES_EPOCH`). The leap is 2³² times 1 to 1,021.
   The first version took the epoch modulo 1,024, but epochs jump by powers of two when a key is retired.
 - **`Await` follows a batch only if asked to.** This one came from reading the old documents, not from the model. They say that a receipt vouches for the earlier ones of its incarnation, and clients await only the last.
@@ -58,5 +58,4 @@ In the audit, an origin was wiped twice behind a paused holder. Two seconds afte
 
 ## What is left
 
-- A suspended member that skips to a floor does not look whether its tail was an orphan. It is older than the retention by then.
 - If a number was used more than 256 MiB of the log after the parting, and its receipt is forgotten, the origin cannot compare the batches. It sets the orphan aside, perhaps needlessly.

@@ -185,8 +185,8 @@ class Resubmitter {
       doubts_.add(batch, old_sequence);
     } else if (status.error_details() == "left" && !bounds.end) {
       miss(old_sequence,
-           "this member is leaving, and saves it only if a node hands it back; fail back, or cancel the "
-           "leave");
+           "this member is leaving, and saves it only if a node hands it back; fail back, or have the "
+           "governors apply `tallyrun roster leave --cancel`");
     } else {
       refuse(old_sequence, status.error_message());
     }
@@ -275,6 +275,13 @@ absl::StatusOr<Found> salvage(const Options& options, const ledger::NetworkId& n
   return found;
 }
 
+absl::Status was_in_use(const Options& options) {
+  return absl::FailedPreconditionError(
+      fmt::format("only the *.lost-* files were read, since a node uses {}, and it may be this member's "
+                  "standby; stop that node, or give this command a copy",
+                  options.directory));
+}
+
 absl::Status extract(const Options& options) {
   const auto write_payloads = [&](const store::StoredBlock& block) {
     for (ledger::Sequence sequence = std::max(options.from, block.header.first_sequence);
@@ -291,6 +298,7 @@ absl::Status extract(const Options& options) {
   };
   const absl::StatusOr<Found> found = salvage(options, {}, {write_payloads});
   TALLYRUN_TRY(found);
+  if (found->is_in_use) return was_in_use(options);
   if (found->unread_bytes == 0) return found->orphans_are_whole;
   return absl::DataLossError(
       fmt::format("{} bytes could not be read; keep {}", found->unread_bytes, options.directory));
@@ -303,11 +311,7 @@ absl::Status check_has_one_site(const client::Node& node, const Options& options
   const absl::StatusOr<ledger::Roster> roster = roster_at(node);
   TALLYRUN_TRY(roster);
   const ledger::Member* member = roster->find_present_or_former(member_at(status->member()));
-  if (member != nullptr && member->other_addresses.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "only the *.lost-* files were read, since a node uses {}, and it may be this member's standby; "
-      "stop that node, or give this command a copy",
-      options.directory));
+  return member != nullptr && member->other_addresses.empty() ? absl::OkStatus() : was_in_use(options);
 }
 
 absl::Status run_resubmit(const Options& options) {

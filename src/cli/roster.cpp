@@ -35,7 +35,7 @@ struct Options : Naming {
   std::optional<std::string> key;
   Duration retention{};
   std::optional<bool> voter;
-  bool amend = false;
+  bool amend = false, cancel = false;
 };
 
 template <auto kChange>
@@ -72,7 +72,7 @@ absl::Status remove(Roster& roster, const Options& options) {
 }
 
 absl::Status leave(Roster& roster, const Options& options) {
-  return node::mark_leaving(roster, options.member);
+  return node::mark_leaving(roster, options.member, !options.cancel);
 }
 
 absl::Status suspend(Roster& roster, const Options& options) {
@@ -295,7 +295,11 @@ void add_roster(Commands& commands) {
         "--recovery-quorum", options.recovery_quorum,
         "How many for a lost key, a last resort or other governors; by default over two thirds");
   }
-  offer_for_member("leave", "Let a member stop saving, and hand over its stream", edit<leave>);
+  {
+    auto [command, options] =
+        offer_for_member("leave", "Let a member stop saving, and hand over its stream", edit<leave>);
+    command.add_flag("--cancel", options.cancel, "Let a member that is leaving stay, and save again");
+  }
   {
     auto [command, options] = offer_for_member(
         "release", "Remove a member that has handed over, and end its stream there", edit<release>);

@@ -1,7 +1,6 @@
 // m0 saves batches that only m1 gets, and then goes on without them on another disk.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -270,6 +269,7 @@ TEST_F(Orphans, BesideADamagedOneAreSavedAgain) {
 
 TEST_F(Orphans, BeyondTheBoundAreDroppedWithAnAlarm) {
   network.settings.custody.orphan_bytes = 1'000'000;
+  network.node(1).disk.set_capacity(8'000'000);
   start();
   orphan({std::string(700'000, 'a'), std::string(700'000, 'b')});
   network.start(1);
@@ -278,16 +278,38 @@ TEST_F(Orphans, BeyondTheBoundAreDroppedWithAnAlarm) {
   EXPECT_THAT(network.node(1).log, HasSubstr("too many to keep"));
 }
 
-using KnownIssueOfManyOrphans = Orphans;
-
-TEST_F(KnownIssueOfManyOrphans, ThatOneLostDiskHasLeftAllComeBack) {
+TEST_F(Orphans, AllComeBackFromADiskThatHasRoomToSpare) {
   network.settings.custody.orphan_bytes = 1'000'000;
+  network.node(1).disk.set_capacity(16'000'000);
   start();
   const Payloads payloads{"first", std::string(700'000, 'a'), std::string(700'000, 'b')};
   orphan({payloads[1], payloads[2]});
   network.start(1);
   ASSERT_TRUE(run_until_handed_back(1));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(run_until_committed(payloads)));
+  EXPECT_TRUE(run_until_committed(payloads));
+}
+
+// As at a second site: the member has gone on with another disk, so the floors did not wait for this one.
+TEST_F(Orphans, OnADiskThatWasOutOfUseAreKeptWhenItSkipsToAFloor) {
+  network.set_retention(2s);
+  start();
+  orphan({"a"});
+  const auto old_disk = network.node(1).disk.snapshot();
+  network.wipe(1);
+  network.start(1);
+  for (const std::uint64_t number : {3, 4, 5}) network.save(0, number, "younger");
+  for (const std::size_t member : {0, 1, 2, 3, 4, 5}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 5));
+  network.rewind(1, *old_disk);
+  network.start(1);
+  EXPECT_TRUE(network.run_until([&] { return files(1, ".set-aside").size() == 1; }));
+  EXPECT_THAT(network.node(0).log, HasSubstr("older than the retention"));
+}
+
+// A voter's entry of the order shares a block with whatever batch comes next.
+TEST_F(Orphans, AreFetchedThoughTheLargestBatchSharesTheirBlockWithTheLongestEntry) {
+  const ledger::HashedBatch largest{
+      network.batch(0, 1, std::string(custody::Settings{}.payload_bytes_max, 'x'))};
+  EXPECT_LE(ledger::encoded_size(largest.batch) + (48 << 10) + 1024, custody::Settings{}.block_bytes_max());
 }
 
 TEST_F(Orphans, AreFollowedToTheirNewPlaceAndNeverCalledLost) {
@@ -453,6 +475,20 @@ TEST_F(OrphansAndALeaver, ThatHasSetThemAsideDoNotHoldItUp) {
   network.start(1);
   EXPECT_TRUE(run_until_handed_over(1));
   EXPECT_EQ(files(0, ".set-aside").size(), 1);
+}
+
+TEST_F(OrphansAndALeaver, WhoseOwnAreSetAsideHoldItUpUntilTheirFileIsDeleted) {
+  network.set_retention(20s);
+  start();
+  orphan({"a"});
+  network.run(21s);
+  let_the_holder_leave_them();
+  let_leave(0);
+  network.start(0);
+  ASSERT_FALSE(run_until_handed_over(0));
+  EXPECT_THAT(network.status(0).detail, HasSubstr("roster leave --cancel"));
+  ASSERT_TRUE(network.node(0).disk.remove(files(0, ".set-aside").at(0)).ok());
+  EXPECT_TRUE(run_until_handed_over(0));
 }
 
 TEST_F(OrphansAndALeaver, WhoseOwnTheyAreAreSavedBeforeItGoes) {

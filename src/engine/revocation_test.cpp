@@ -237,6 +237,17 @@ TEST_F(Revocation, KeepsAThiefFromTentativeReadersWhileNoQuorumIsThere) {
   EXPECT_THAT(network.node(0).log, testing::HasSubstr("the stream of m4 is still frozen"));
 }
 
+TEST_F(Revocation, MakesANodeThatIsCutOffAdviseNoRemoval) {
+  start_with_two_producers();
+  network.isolate({0});
+  revoke();
+  ASSERT_TRUE(stream_at(0).frozen);
+  network.run(3 * kBound);
+  network.heal();
+  ASSERT_TRUE(run_until_thawed());
+  EXPECT_THAT(network.node(0).log, testing::Not(testing::HasSubstr("still frozen")));
+}
+
 TEST_F(Revocation, NeedsNoOriginAndNotEveryVoter) {
   network.start_all();
   network.save(4, 1, "a");
@@ -327,6 +338,11 @@ TEST_F(Revocation, CostsALeaverNoBatchThatLayBehindARevokedOne) {
   next.members[4].leaving = true;
   ASSERT_TRUE(network[0].set_roster(network.enact(next), network.now).ok());
   network.heal();
+  ASSERT_FALSE(network.run_until([&] { return stream_at(0).handed_over; })) << "the revoked one is set aside";
+  for (const auto& [path, size] : network.node(4).disk.files()) {
+    if (!path.ends_with(".set-aside")) continue;
+    ASSERT_TRUE(network.node(4).disk.remove(path).ok());
+  }
   ASSERT_TRUE(network.run_until([&] { return stream_at(0).handed_over; }));
   EXPECT_EQ(network.read_committed(0, 4), Payloads{"moves up"});
 }

@@ -112,6 +112,14 @@ std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now)
       text +=
           "; they also wait while the status of this member's other node names batches, so fail back to it";
   }
+  if (const std::size_t files = parts.orphan_holder.set_aside().own; files > 0) {
+    text += fmt::format(
+        "; {} files beside its origin log, *.lost-* or orphans/*.set-aside, may hold the only copy of a "
+        "saved "
+        "batch: delete them once `tallyrun resubmit` has taken them. To save any, the governors must first "
+        "apply `tallyrun roster leave --cancel`",
+        files);
+  }
   return text;
 }
 
@@ -230,7 +238,7 @@ custody::Status status_of(const Parts& parts, const Service& service, const Note
   if (status.state == State::kStandby || (!service.has_begun() && status.state <= State::kRecovering))
     status.detail = explain_key(parts, service.failover()).value_or(status.detail);
   parts.disks.report(status);
-  status.files_set_aside = parts.orphan_holder.files_set_aside();
+  status.files_set_aside = parts.orphan_holder.set_aside().parcels;
   std::set<MemberId> pinned_by;
   for (const auto& [origin, members] : parts.pins.pinned_by())
     pinned_by.insert(members.begin(), members.end());

@@ -69,10 +69,10 @@ absl::Status add_member(ledger::Roster& roster, ledger::Member entry) {
   return absl::OkStatus();
 }
 
-absl::Status mark_leaving(ledger::Roster& roster, std::string_view name) {
+absl::Status mark_leaving(ledger::Roster& roster, std::string_view name, bool leaving) {
   const auto member = find_named(roster.members, "member", name);
   TALLYRUN_TRY(member);
-  (*member)->leaving = true;
+  (*member)->leaving = leaving;
   return absl::OkStatus();
 }
 

@@ -8,7 +8,7 @@ namespace tallyrun::node {
 
 // Gives the entry an id that nobody has had. The member wrote it, so it may not choose its weight.
 absl::Status add_member(ledger::Roster& roster, ledger::Member entry);
-absl::Status mark_leaving(ledger::Roster& roster, std::string_view name);
+absl::Status mark_leaving(ledger::Roster& roster, std::string_view name, bool leaving);
 absl::Status set_suspended(ledger::Roster& roster, std::string_view name, bool suspended);
 absl::Status remove_member(ledger::Roster& roster, std::string_view name);
 // Again, to move the end or to trim.

@@ -62,6 +62,7 @@ class Resubmit(unittest.TestCase):
         for segment in list(log.glob("*.segment")):
             shutil.copy(segment, f"{segment}.lost-00000001")
         self.assertIn("a copy", run(PROGRAM, "resubmit", log, "--config", origin.config, expect=1))
+        self.assertIn("a copy", run(PROGRAM, "resubmit", log, "--extract", scratch(self), expect=1))
 
     def test_only_the_damaged_batch_is_given_up(self):
         origin, *peers = members = start(lay_out(self, 3))

@@ -386,7 +386,7 @@ void Replicator::write_jump(MemberId origin, const Jump& jump) {
       jump.is_cut ? upkeep_of(context_.archive.store_of(origin))
                   : executor_of(origin),  // where damage is mended
       [&archive = context_.archive, &orphans = orphans_, origin, own = origin == context_.self, jump] {
-        if (jump.keeps_files) return archive.set_aside(jump.to);
+        if (jump.keeps_files) return orphans.set_log_aside(jump.to);
         if (jump.leaves_hole) return archive.skip(jump.to);
         if (jump.orphans_above) {
           if (absl::Status kept = orphans.keep(origin, *jump.orphans_above); !kept.ok()) return kept;

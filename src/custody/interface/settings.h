@@ -21,7 +21,7 @@ struct Settings {
   std::uint64_t foothold_blocks = 128;
   // A shorter history is fetched whole, in about the time that skipping it would take.
   std::uint64_t shortcut_bytes_min = 2 << 20;
-  // Of each origin's orphans, on the disk: the uncommitted second of a stream of 2 Gbit/s.
+  // So much of each origin's orphans is kept on any disk, and more on one that has room to spare.
   std::uint64_t orphan_bytes = 256 << 20;
   // No named consumer of this node holds a batch for longer beyond the retention, but for the exempt ones.
   // That keeps a forgotten consumer from filling every member's disk. It is off while zero, since a consumer
@@ -33,7 +33,10 @@ struct Settings {
     return std::chrono::system_clock::time_point{};
   };
 
-  std::size_t block_bytes_max() const { return payload_bytes_max + 1024; }
+  // The largest batch may share its block with an entry of the order, of up to 48 KiB among a thousand.
+  std::size_t block_bytes_max() const {
+    return payload_bytes_max + std::max<std::size_t>(1024, payload_bytes_max / 256);
+  }
   std::size_t waiting_bytes() const { return memory_bytes / 2; }
   // Well under what the store appends in one step, since a commit must be saved whole or not at all.
   std::size_t saving_bytes() const { return std::min<std::size_t>(memory_bytes / 8, 512 << 20); }

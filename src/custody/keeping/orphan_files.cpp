@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/try.h"
+#include "store/orphans.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -51,12 +52,12 @@ std::vector<ledger::Block> blocks_of(const Slice& parcel) {
 }
 
 OrphanFiles::OrphanFiles(store::FileSystem& files, store::Archive& archive, const store::Settings& settings,
-                         std::uint64_t bytes_max)
+                         std::uint64_t bytes_granted)
     : files_{files},
       archive_{archive},
       origin_directory_{settings.origin_directory},
       replica_directory_{settings.replica_directory},
-      bytes_max_{bytes_max} {}
+      bytes_granted_{bytes_granted} {}
 
 const std::string& OrphanFiles::directory_of(store::Store store) const {
   return store == store::Store::kOrigin ? origin_directory_ : replica_directory_;
@@ -64,7 +65,7 @@ const std::string& OrphanFiles::directory_of(store::Store store) const {
 
 absl::Status OrphanFiles::keep(MemberId origin, std::uint64_t height) {
   const store::Extent extent = archive_.extent(origin);
-  absl::StatusOr<std::uint64_t> room = room_for(origin);
+  absl::StatusOr<std::uint64_t> room = room_for(origin, /*may_take_spare=*/true);
   TALLYRUN_TRY(room);
   Bytes parcel;
   std::uint64_t in_parcel = 0, dropped = 0;
@@ -95,10 +96,10 @@ absl::Status OrphanFiles::keep(MemberId origin, std::uint64_t height) {
 }
 
 absl::StatusOr<OrphanFiles::File> OrphanFiles::keep_aside(MemberId origin, ByteView parcel) {
-  absl::StatusOr<std::uint64_t> room = room_for(origin);
+  absl::StatusOr<std::uint64_t> room = room_for(origin, /*may_take_spare=*/false);
   TALLYRUN_TRY(room);
   // The other half is for the blocks that this node leaves itself, which no peer may crowd out.
-  *room -= std::min(*room, bytes_max_ / 2);
+  *room -= std::min(*room, bytes_granted_ / 2);
   const auto written = write(origin, parcel, /*is_set_aside=*/true, *room);
   TALLYRUN_TRY(written);
   if (!*written) return absl::ResourceExhaustedError("too much is set aside already");
@@ -106,17 +107,32 @@ absl::StatusOr<OrphanFiles::File> OrphanFiles::keep_aside(MemberId origin, ByteV
   return **written;
 }
 
-absl::StatusOr<std::uint64_t> OrphanFiles::room_for(MemberId origin) {
-  const absl::StatusOr<std::vector<File>> kept = list(archive_.store_of(origin));
+absl::Status OrphanFiles::set_log_aside(const ledger::Tip& tip) {
+  const absl::Status status = archive_.set_aside(tip);
+  has_set_aside_ = true;
+  return status;
+}
+
+// A lost disk leaves about a lease of its stream, and disks are sized for a retention of it. So the bound
+// grows with the disk. There must be one, since a hostile origin can leave orphans for ever: all together get
+// at most half of what would be free without them.
+absl::StatusOr<std::uint64_t> OrphanFiles::room_for(MemberId origin, bool may_take_spare) {
+  const store::Store store = archive_.store_of(origin);
+  const absl::StatusOr<std::vector<File>> kept = list(store);
   TALLYRUN_TRY(kept);
-  std::uint64_t for_origin = bytes_max_, for_all = kOriginsAtOnce * bytes_max_;
+  std::uint64_t of_origin = 0, of_all = 0;
   for (const File& file : *kept) {
     const std::uint64_t bytes =
         std::max<std::uint64_t>(store::kPageBytes, size_of(files_, file.path).value_or(0));
-    for_all -= std::min(for_all, bytes);
-    if (file.origin == origin) for_origin -= std::min(for_origin, bytes);
+    of_all += bytes;
+    if (file.origin == origin) of_origin += bytes;
   }
-  return std::min(for_origin, for_all);
+  const absl::StatusOr<std::uint64_t> free = may_take_spare ? files_.free_bytes(directory_of(store)) : 0;
+  TALLYRUN_TRY(free);
+  constexpr std::uint64_t kShares = 2 * kOriginsAtOnce;
+  const std::uint64_t for_origin = std::max(bytes_granted_, *free / kShares + of_all / kShares);
+  const std::uint64_t for_all = kOriginsAtOnce * for_origin;
+  return std::min(for_origin - std::min(for_origin, of_origin), for_all - std::min(for_all, of_all));
 }
 
 // Nothing, if it is beyond `room`.
@@ -158,6 +174,21 @@ absl::StatusOr<std::vector<OrphanFiles::File>> OrphanFiles::list(store::FileSyst
         (name.ends_with(kWaiting) || name.ends_with(kSetAside)))
       found.push_back({member_at(origin), fmt::format("{}/{}", folder, name), name.ends_with(kSetAside)});
   }
+  return found;
+}
+
+absl::StatusOr<OrphanFiles::SetAside> OrphanFiles::count_set_aside() {
+  SetAside found;
+  for (const store::Store store : {store::Store::kOrigin, store::Store::kReplicas}) {
+    const absl::StatusOr<std::vector<File>> listed = list(store);
+    TALLYRUN_TRY(listed);
+    const std::size_t parcels = std::ranges::count_if(*listed, &File::is_set_aside);
+    found.parcels += parcels;
+    if (store == store::Store::kOrigin) found.own = parcels;
+  }
+  TALLYRUN_TRY(files_.for_each_name(origin_directory_, [&](std::string_view name) {
+    if (name.find(store::kOrphanInfix) != std::string_view::npos) ++found.own;
+  }));
   return found;
 }
 

@@ -70,7 +70,7 @@ std::vector<MemberId> Handover::lacking(ledger::Sequence next) const {
 
 bool Handover::may_hold_orphans_of(MemberId origin) const {
   if (is_stopped(origin)) return false;
-  if (orphans_.may_hold_any_of(origin)) return true;
+  if (origin == context_.self ? orphans_.may_hold_own() : orphans_.may_hold_any_of(origin)) return true;
   const store::Extent extent = context_.archive.extent(origin);
   const ledger::Tip settled =
       std::ranges::max(commits_.point(origin), extent.whole_from(), {}, &ledger::Tip::offset);

@@ -4,7 +4,8 @@
 // can end the stream exactly there, so no saved batch is lost, and none that a majority held loses that.
 //
 // What is not committed may yet become an orphan. So the leaver also stays until all that it held is
-// committed or handed back, and until it has saved again its own orphans, of every member in touch.
+// committed or handed back, and until it has saved again its own orphans, of every member in touch. Those of
+// its own batches that it has set aside hold it up until the operator has dealt with their files.
 #pragma once
 
 #include "custody/committing/commits.h"

@@ -20,7 +20,7 @@ void OrphanHolder::tick(Instant now) {
   }
   if (files_.take_news()) unlisted_ = {store::Store::kOrigin, store::Store::kReplicas};
   for (const store::Store store : std::exchange(unlisted_, {})) list(store);
-  if (now >= count_at_ && (files_.take_set_aside() || files_set_aside_ > 0)) count_set_aside();
+  if (!is_counting_ && (files_.has_set_aside() || now >= count_at_)) count_set_aside();
   std::erase_if(queues_, [](const auto& it) { return it.second.files.empty(); });
   for (auto& [origin, queue] : queues_) {
     // So that no origin can keep the others' parcels out of memory.
@@ -36,6 +36,11 @@ std::size_t OrphanHolder::files_waiting_for(MemberId origin) const {
 
 bool OrphanHolder::may_hold_any_of(MemberId origin) const {
   return files_.has_news() || !unlisted_.empty() || listings_ > 0 || files_waiting_for(origin) > 0;
+}
+
+bool OrphanHolder::may_hold_own() const {
+  return may_hold_any_of(context_.self) || files_.has_set_aside() || may_have_uncounted_ ||
+         set_aside_.own > 0;
 }
 
 void OrphanHolder::list(store::Store store) {
@@ -56,7 +61,6 @@ void OrphanHolder::list(store::Store store) {
 
 // An earlier run has left it, with at least one batch.
 void OrphanHolder::recall_set_aside(const File& file) {
-  ++files_set_aside_;
   if (file.origin == context_.self) ++outbox_.counters.orphans_set_aside;
   outbox_.alarm(
       kOrphans, file.origin,
@@ -65,21 +69,17 @@ void OrphanHolder::recall_set_aside(const File& file) {
 
 // Again and again, since the operator deletes them.
 void OrphanHolder::count_set_aside() {
-  count_at_ = kNever;
-  const auto count = [&files = files_]() -> absl::StatusOr<std::size_t> {
-    std::size_t found = 0;
-    for (const store::Store store : {store::Store::kOrigin, store::Store::kReplicas}) {
-      const absl::StatusOr<std::vector<File>> listed = files.list(store);
-      TALLYRUN_TRY(listed);
-      found += std::ranges::count_if(*listed, &File::is_set_aside);
-    }
-    return found;
+  is_counting_ = true;
+  may_have_uncounted_ |= files_.take_set_aside();
+  const auto on_counted = [this](const absl::StatusOr<OrphanFiles::SetAside>& found, Instant now) {
+    is_counting_ = false;
+    may_have_uncounted_ &= !found.ok();
+    set_aside_ = found.value_or(set_aside_);
+    const bool has_none = found.ok() && found->parcels + found->own == 0;
+    count_at_ = has_none ? kNever : now + context_.periods.lease();
   };
-  context_.run(Executor::kReplicaUpkeep, count,
-               [this](const absl::StatusOr<std::size_t>& found, Instant now) {
-                 files_set_aside_ = found.value_or(std::max<std::size_t>(files_set_aside_, 1));
-                 count_at_ = now + context_.periods.lease();
-               });
+  context_.run(
+      Executor::kReplicaUpkeep, [&files = files_] { return files.count_set_aside(); }, on_counted);
 }
 
 void OrphanHolder::offer(MemberId origin, Queue& queue, Instant now) {

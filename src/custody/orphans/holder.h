@@ -20,9 +20,12 @@ class OrphanHolder {
 
   // How many files wait for that origin.
   std::size_t files_waiting_for(MemberId origin) const;
-  std::size_t files_set_aside() const { return files_set_aside_; }
+  // Only the operator knows whether the stream lacks their batches, and says no by deleting them.
+  const OrphanFiles::SetAside& set_aside() const { return set_aside_; }
   // Also true while it has yet to look.
   bool may_hold_any_of(MemberId origin) const;
+  // Likewise, and also if they are set aside.
+  bool may_hold_own() const;
 
  private:
   using File = OrphanFiles::File;
@@ -50,8 +53,9 @@ class OrphanHolder {
   std::map<MemberId, Queue> queues_;
   std::set<store::Store> unlisted_, listed_;
   int listings_ = 0;  // in progress
-  std::size_t files_set_aside_ = 0;
-  Instant count_at_ = kLongAgo;
+  OrphanFiles::SetAside set_aside_;
+  bool is_counting_ = false, may_have_uncounted_ = false;
+  Instant count_at_ = kNever;
 };
 
 }  // namespace tallyrun::custody

@@ -381,12 +381,14 @@ void Trimmer::go_on_from(const ledger::Checkpoint& floor, const ledger::Tip& int
                     "cannot be verified against that history any more",
                     context_.name_of(origin), floor.tip.next_sequence, end.next_sequence));
   }
-  const bool is_old_log = origin == context_.self && context_.archive.extent(origin).bytes() > 0 &&
-                          replicator_.grew_to(origin) != end.offset;
-  if (is_old_log) return leave_old_log(floor, last, now);
-  // A suspended member has missed the epoch block that would have told it of its orphans.
-  if (origin != context_.self && may_have_been_passed() && last.ok() &&
-      last->incarnation < floor.seal.incarnation)
+  const bool is_old =
+      context_.archive.extent(origin).bytes() > 0 && replicator_.grew_to(origin) != end.offset;
+  if (is_old && origin == context_.self) return leave_old_log(floor, last, now);
+  // A member that was passed has missed the epoch block that would have told it of its orphans. So has a disk
+  // that was out of use, as at a second site.
+  const bool may_have_missed_epoch = origin != context_.self && (is_old || may_have_been_passed()) &&
+                                     (!last.ok() || last->incarnation < floor.seal.incarnation);
+  if (may_have_missed_epoch && commit_point_(origin).height < end.height)
     return replicator_.jump_from(origin, commit_point_(origin).height, floor.tip, now);
   replicator_.jump(origin, floor.tip, now);
 }
