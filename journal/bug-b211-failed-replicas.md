@@ -11,6 +11,15 @@ Its state does not become `disk_failed`: without a standby, that would end its s
 
 **Tests.** The `BesideADisk` tests with failed replicas, and `SecondNode.IsNotNeededForTheFirstToTellOfFailedReplicasAndGoOnSaving`.
 
+## Replicas that hang, or are crowded out
+
+The first fix left these two out. A node now also gives way once its replicas' upkeep has hung for two leases, or they have taken no block for two thirds of a lease and other programs have taken an eighth of their disk.
+A store that the streams themselves have filled moves nothing, since the standby would need the same room.
+
+**Tests.** `SecondNode.TakesOverFromAFirstWhoseReplicasHangButNotIfTheyAreOnlySlow` and `SecondNode.TakesOverFromAFirstWhoseReplicasOtherProgramsHaveCrowdedOut`.
+
+**Cost.** A disk that stalls for two leases and then recovers now causes a failover.
+
 ## What is left
 
-A replicas' disk that only hangs or is full moves nothing: a standby that must fetch the same streams may fare no better. After SIGUSR1 the standby still waits for a lease of silence.
+After SIGUSR1 the standby still waits for a lease of silence, as the manual says. A node that was started on a disk that was already filled cannot tell who filled it, and stays.

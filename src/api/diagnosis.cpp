@@ -71,6 +71,16 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     add(answer, Concern::kWarning,
         fmt::format("The others trim what this node or its consumers lack, of {}.", list_text(ahead)));
   }
+  std::vector<std::string> outdated;
+  for (const v1::MemberStatus& it : status.members()) {
+    if (it.live() && it.id() != status.member() && !it.version().empty() &&
+        it.feature_level() < status.roster_feature_level())
+      outdated.push_back(it.name());
+  }
+  if (!outdated.empty()) {
+    add(answer, Concern::kAlarm,
+        fmt::format("On a release that cannot follow the roster: {}.", list_text(outdated)));
+  }
   name_group(answer, groups, Condition::kSilent, "Silent");
   name_group(answer, groups, Condition::kNotStoring, "Storing no more of our stream");
   name_group(answer, groups, Condition::kAbsent, "Absent, for being too slow to wait for");

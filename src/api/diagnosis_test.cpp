@@ -32,6 +32,15 @@ TEST_F(Diagnosis, FindsNothingWrongWithAHealthyNetwork) {
   EXPECT_EQ(answer(0), "Yes, all 6 members.");
 }
 
+TEST_F(Diagnosis, NamesAMemberWhoseReleaseCannotFollowTheRoster) {
+  status_.set_roster_feature_level(4);
+  member(2).set_version("0.5.0");
+  member(2).set_feature_level(3);
+  member(3).set_version("0.6.0");
+  member(3).set_feature_level(4);
+  EXPECT_EQ(answer(0), "No. On a release that cannot follow the roster: lima.");
+}
+
 TEST_F(Diagnosis, NamesASuspendedMemberThoughItIsCurrent) {
   member(2).set_suspended(true);
   EXPECT_EQ(answer(0), "Yes, all 6 members. Suspended, so nothing is kept for: lima.");

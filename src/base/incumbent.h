@@ -1,6 +1,7 @@
 // A member may have a node on each of two hosts, of which one stands by. A peer talks with only one of them,
 // the incumbent, and turns the other away until that one has been silent for a lease. One that has
-// said that it is restarting keeps its place for longer.
+// said that it is restarting keeps its place for longer. One whose release cannot follow the roster keeps
+// nobody out.
 #pragma once
 
 #include <algorithm>
@@ -45,7 +46,8 @@ class Incumbent {
   // How much longer the incumbent must be silent. Zero if that host is welcome.
   Duration wait_for(HostId host, Duration lease, Instant now) const {
     const Instant vacant_at = std::max(heard_at_ + lease, reserved_until_);
-    return host == host_ || is_deposed_ || vacant_at <= now ? Duration{} : vacant_at - now;
+    const bool yields = is_deposed_ || outdated_at_ + lease > now;
+    return host == host_ || yields || vacant_at <= now ? Duration{} : vacant_at - now;
   }
   bool is_reserved(Instant now) const { return now < reserved_until_; }
   void reserve(Instant now) { reserved_until_ = now + kRestartTime; }
@@ -57,18 +59,19 @@ class Incumbent {
     end_reservation();
     if (host == host_) return false;
     host_ = host;
-    heard_at_ = kLongAgo;
+    heard_at_ = outdated_at_ = kLongAgo;
     return true;
   }
   void on_heard(HostId host, Instant now) {
     if (host == host_) heard_at_ = std::max(heard_at_, now);
   }
+  void on_outdated(Instant now) { outdated_at_ = now; }
   // Its key is no longer the member's, so it may be a thief.
   void depose() { is_deposed_ = true; }
 
  private:
   std::optional<HostId> host_;
-  Instant heard_at_ = kLongAgo, reserved_until_ = kLongAgo;
+  Instant heard_at_ = kLongAgo, reserved_until_ = kLongAgo, outdated_at_ = kLongAgo;
   bool is_deposed_ = false;
 };
 

@@ -68,6 +68,7 @@ Output Engine::poll(Instant now) {
   parts_.feed.wake_subscribers();
   output.notices = take_notices();
   output.restarting = coordinator_->service().failover().take_restarting();
+  output.outdated = coordinator_->service().failover().take_outdated();
   if (announced_roster_ != parts_.context.roster) {
     output.roster = announced_roster_ = parts_.context.roster;
   }

@@ -52,6 +52,8 @@ struct Output {
   std::shared_ptr<const ledger::Roster> roster;
   // The peers that have just said so: the transport should reserve their places.
   std::vector<MemberId> restarting;
+  // Those just heard on a release that cannot follow the roster: it should let their other nodes in.
+  std::vector<MemberId> outdated;
 };
 
 // What a node that stops means to its member's standby.

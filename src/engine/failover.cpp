@@ -21,6 +21,9 @@ void Failover::on_note(MemberId peer, const custody::Note& note, Instant now) {
   verdicts_.on_note(peer, now);
   told_of_standby_at_[peer] = note.has_standby ? std::optional{now} : std::nullopt;
   if (note.restarts) restarting_.push_back(peer);
+  if (note.roster_version >= context_.roster->version) return;
+  const std::optional<Version> version = context_.carrier.version_of(peer);
+  if (version && version->feature_level < context_.roster->feature_level) outdated_.push_back(peer);
 }
 
 // A node learns only from this answer that it stands by, and says what it has a lease later.
@@ -47,13 +50,14 @@ bool Failover::has_stranded_batches(MemberId peer, Instant now) const {
           (found->second == parts_.last_notes.of(peer).pulse.epoch && !member->other_addresses.empty()));
 }
 
-// A standby must hold the same log. So where that has filled the disk, it would only be stuck, and not even
-// vote.
+// A standby must hold the same streams. So where those have filled a disk, it would only be stuck, and not
+// even vote. The replicas' upkeep may take long under load, and so gets more time.
 bool Failover::is_disk_unfit(Instant now) const {
   const Duration patience = context_.periods.own_lease() * 2 / 3;
   return parts_.saver.failed() || parts_.disks.origin_failed() || parts_.disks.replicas_failed() ||
-         parts_.keeper.write_time(now) > patience ||
-         (now - had_room_at_ > patience && parts_.disks.is_crowded_out());
+         parts_.keeper.write_time(now) > patience || parts_.disks.are_replicas_stalled(now, /*leases=*/2) ||
+         (now - had_room_at_ > patience && parts_.disks.is_crowded_out()) ||
+         now - crowded_out_since_.value_or(now) > patience;
 }
 
 // Of so many voters that they could commit with it, and no liar can make it up.
@@ -68,6 +72,8 @@ bool Failover::is_standby_within_reach(Instant now) const {
 // It only falls silent, so the takeover is as safe as after a crash.
 void Failover::consider_giving_way(Instant now) {
   if (!parts_.saver.disk_full(now) && !parts_.disks.is_nearly_full()) had_room_at_ = now;
+  const bool is_crowded_out = parts_.disks.are_replicas_crowded_out() && parts_.replicator.is_full();
+  crowded_out_since_ = is_crowded_out ? std::optional{crowded_out_since_.value_or(now)} : std::nullopt;
   if (state_ || now < give_way_at_ || !is_disk_unfit(now) || !is_standby_within_reach(now)) return;
   aside_until_ = now + 2 * context_.periods.lease();
   give_way_at_ = aside_until_ + leases_between_tries_ * context_.periods.lease();
@@ -125,7 +131,7 @@ void Failover::enter(std::optional<State> state, std::string rival) {
 
 Posture Failover::posture() const {
   if (state_) {
-    const bool has_none = describe_stranded().empty() && !parts_.orphan_holder.may_hold_any_of(context_.self);
+    const bool has_none = describe_stranded().empty() && !parts_.orphan_holder.may_hold_own();
     return has_none ? Posture::kStandingBy : Posture::kStandingByWithBatches;
   }
   if (standing() == Standing::kIntact && has_other_address()) return Posture::kIntactHere;
@@ -188,12 +194,14 @@ std::string Failover::describe_stranded() const {
         fmt::format("has not seen its batches {} to {} committed", first, log.durable.next_sequence - 1));
   if (files > 0)
     parts.push_back(fmt::format("has yet to save again the batches of {} files in orphans/", files));
+  if (const std::size_t aside = parts_.orphan_holder.set_aside().own; aside > 0)
+    parts.push_back(fmt::format("has set batches aside in {} files, *.lost-* or orphans/*.set-aside", aside));
   return parts.empty() ? "" : fmt::format("It {}", fmt::join(parts, ", and "));
 }
 
 std::string Failover::explain() const {
   if (rival_.empty() && gave_way_)
-    return "a disk has failed, or the origin log's hangs or is full, so this node keeps silent for its "
+    return "a disk has failed, hangs or is full, so this node keeps silent for its "
            "standby to take over";
   if (rival_.empty()) {
     return fmt::format(
@@ -215,9 +223,8 @@ std::string Failover::explain() const {
                 rival_);
   if (const std::string stranded = describe_stranded(); !stranded.empty()) {
     text += fmt::format(
-        ". {}: unless their clients have sent them again, give its origin log to `tallyrun resubmit` at the "
-        "other "
-        "node",
+        ". {}: unless their clients have sent them again, give a copy of its origin log to `tallyrun "
+        "resubmit` at the other node",
         stranded);
   }
   return text;

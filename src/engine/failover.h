@@ -34,6 +34,7 @@ class Failover {
   // Its standby has said that it has saved batches which the stream may lack.
   bool has_stranded_batches(MemberId peer, Instant now) const;
   std::vector<MemberId> take_restarting() { return std::exchange(restarting_, {}); }
+  std::vector<MemberId> take_outdated() { return std::exchange(outdated_, {}); }
 
   // Nothing while the node may speak.
   std::optional<custody::State> state() const { return state_; }
@@ -68,8 +69,9 @@ class Failover {
   MemberMap<std::optional<Instant>> turned_away_at_;
   MemberMap<std::optional<Instant>> told_of_standby_at_;  // by each peer
   std::map<MemberId, ledger::Incarnation> stranded_in_;   // the epoch of the peer's node in service then
-  std::vector<MemberId> restarting_;
+  std::vector<MemberId> restarting_, outdated_;
   Instant had_room_at_ = kLongAgo;
+  std::optional<Instant> crowded_out_since_;                 // of the replicas, which take no more
   Instant aside_until_ = kLongAgo, give_way_at_ = kLongAgo;  // the second: again, at the earliest
   int leases_between_tries_ = 4;
   bool gave_way_ = false, restarts_ = false;

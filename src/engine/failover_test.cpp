@@ -21,6 +21,7 @@ class SecondNode : public testing::Test {
     network.settings.custody.wall_clock = [this] {
       return std::chrono::system_clock::time_point{network.now.time_since_epoch()};
     };
+    network.settings.multicast.version.feature_level = ledger::kFeatureLevel;
     network.passes = std::bind_front(&SecondNode::carry, this);
     ledger::Roster roster = *network.roster;
     for (ledger::Member& member : std::span{roster.members}.first(with_two_sites))
@@ -82,6 +83,7 @@ class SecondNode : public testing::Test {
       return false;
     }
     if (network.node(peer).restarting.erase(member_at(0)) > 0) incumbent.reserve(network.now);
+    if (network.node(peer).outdated.erase(member_at(0)) > 0) incumbent.on_outdated(network.now);
     const bool must_wait = incumbent.wait_for(HostId{node}, network[peer].lease(), network.now) > 0s;
     const std::string rival = node == kFirst ? "second:7400" : "first:7400";
     network[node].on_verdict(member_at(peer),
@@ -224,6 +226,34 @@ TEST_F(SecondNode, IsNotNeededForTheFirstToTellOfFailedReplicasAndGoOnSaving) {
   EXPECT_TRUE(network.run_until([&] { return network.status(kFirst).replicas_unwritable; }));
   save(kFirst, "three");
   EXPECT_TRUE(all_read({"one", "two", "three"}));
+}
+
+TEST_F(SecondNode, TakesOverFromAFirstWhoseReplicasHangButNotIfTheyAreOnlySlow) {
+  start_second();
+  network.run(3s);
+  TestNetwork::Node& first = network.node(kFirst);
+  first.slow_executor = custody::Executor::kReplicaUpkeep;
+  for (int round = 0; round < 5; ++round) {
+    network.run(network[kFirst].lease() * 3 / 2);
+    std::ranges::move(std::exchange(first.hanging, {}), std::back_inserter(first.completions));
+    ASSERT_EQ(network.state(kFirst), State::kServing);
+  }
+  ASSERT_TRUE(network.run_until_serving(kSecond));
+  save(kSecond, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+}
+
+// What is left would do for its own small log.
+TEST_F(SecondNode, TakesOverFromAFirstWhoseReplicasOtherProgramsHaveCrowdedOut) {
+  start_second();
+  network.run(3s);
+  network.node(kFirst).disk.set_capacity(1 << 20);
+  const Payloads large{std::string(2 << 20, 'x')};
+  network.save(1, 1, large.front());
+  ASSERT_TRUE(network.run_until([&] { return network.status(kFirst).replicas_unwritable; }));
+  ASSERT_EQ(network.state(kFirst), State::kServing);
+  ASSERT_TRUE(network.run_until_serving(kSecond));
+  EXPECT_TRUE(network.run_until_committed({kSecond}, 1, large));
 }
 
 TEST_F(SecondNode, ThatDiesWhileTheFirstGivesWayLeavesItThePlace) {
@@ -377,20 +407,57 @@ TEST_F(StrandedBatch, HoldsItUpThoughItsNodeHasYetToSayWhatItHas) {
   EXPECT_FALSE(is_handed_over());
 }
 
-using KnownIssueOfALateFailback = StrandedBatch;
+// The stream is trimmed beyond the first node's log.
+class ALateFailback : public StrandedBatch {
+ protected:
+  void SetUp() override {
+    StrandedBatch::SetUp();
+    ledger::Roster next = *network.roster;
+    next.retention = 2s;
+    network.roster = network.enact(next);
+    ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
+    for (const char* payload : {"three", "four"}) save(kSecond, payload);
+    for (const std::size_t peer : {1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(peer, 0, 5));
+  }
+  void delete_the_lost_files() {
+    for (const auto& [path, size] : network.node(kFirst).disk.files()) {
+      if (path.find(".lost-") == std::string::npos) continue;
+      EXPECT_TRUE(network.node(kFirst).disk.remove(path).ok());
+    }
+  }
+};
 
-TEST_F(KnownIssueOfALateFailback, ThatSetsTheBatchAsideStillHoldsUpTheRemoval) {
-  ledger::Roster next = *network.roster;
-  next.retention = 2s;
-  network.roster = network.enact(next);
-  ASSERT_TRUE(network[1].set_roster(network.roster, network.now).ok());
-  for (const char* payload : {"three", "four"}) save(kSecond, payload);
-  for (const std::size_t peer : {1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(peer, 0, 5));
+TEST_F(ALateFailback, HoldsUpTheRemovalUntilTheOperatorHasDealtWithItsFiles) {
   leave();
   network.stop(kSecond);
   ASSERT_TRUE(becomes(kFirst, State::kLeaving));
   ASSERT_EQ(network.status(kFirst).streams.at(0).tip.next_sequence, 5);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_handed_over()));
+  ASSERT_FALSE(is_handed_over());
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("*.lost-*"));
+  network.kill(kFirst);
+  network.start(kFirst);
+  ASSERT_FALSE(is_handed_over());
+
+  change_member([](ledger::Member& member) { member.leaving = false; });
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  EXPECT_EQ(network.save(kFirst, 2, "stranded").sequence, 5);
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  delete_the_lost_files();
+  EXPECT_TRUE(is_handed_over());
+}
+
+TEST_F(ALateFailback, HoldsItUpAlsoOnceThatNodeStandsByAgain) {
+  network.stop(kSecond);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  network.stop(kFirst);
+  fail_over();
+  stand_by();
+  EXPECT_THAT(network.status(kFirst).detail, HasSubstr("*.lost-*"));
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  delete_the_lost_files();
+  EXPECT_TRUE(is_handed_over());
 }
 
 TEST_F(StrandedBatch, HoldsUpNothingOnceItsDiskIsEmpty) {
@@ -709,6 +776,97 @@ TEST_F(SecondNode, MayHaveSavedMoreSoTheFirstDeniesNoReceiptWithoutALease) {
       network.now);
   network.run(1s);
   EXPECT_TRUE(absl::IsUnavailable(answer)) << answer;
+}
+
+TEST_F(SecondNode, MayHaveSavedABatchSoTheFirstCallsNoUncommittedRivalAConflict) {
+  cut_off(kFirst);
+  network.save(kFirst, 2, "rival");
+  fail_over();
+  ASSERT_EQ(network.refusal(kSecond, network.batch(0, 2, "two")), std::nullopt);
+  ASSERT_TRUE(all_read({"one", "two"}));
+  EXPECT_EQ(network.refusal(kFirst, network.batch(0, 2, "two")), Reason::kUnchecked);
+}
+
+TEST_F(SecondNode, MayHaveSavedABatchSoTheFirstLetsNoUncommittedOnesOvertakeIt) {
+  cut_off(kFirst);
+  std::vector<Reply> replies;
+  for (std::uint64_t gaps = 1; gaps <= 300; ++gaps)
+    replies.push_back(network.offer(kFirst, network.batch(0, 1 + 2 * gaps, "later")));
+  ASSERT_TRUE(network.run_until([&] { return replies.back()->has_value(); }));
+  ASSERT_TRUE(std::holds_alternative<custody::Saved>(**replies.back()));
+  fail_over();
+  ASSERT_EQ(network.refusal(kSecond, network.batch(0, 2, "two")), std::nullopt);
+  ASSERT_TRUE(all_read({"one", "two"}));
+  EXPECT_EQ(network.refusal(kFirst, network.batch(0, 2, "two")), Reason::kUnchecked);
+}
+
+// It names a lower feature level, and gets no further than the roster that it has.
+TEST_F(SecondNode, OnAReleaseThatCannotFollowTheRosterKeepsTheFirstOutNoLonger) {
+  network.kill(kFirst);
+  network.settings.multicast.version.feature_level = ledger::kFeatureLevel - 1;
+  fail_over();
+  network.settings.multicast.version.feature_level = ledger::kFeatureLevel;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    const bool is_for_second = to == kFirst && incumbents[from].host() == HostId{kSecond};
+    return !(is_for_second && carries<custody::Fragment>(datagram)) && carry(from, to, datagram);
+  };
+  ledger::Roster next = *network.roster;
+  network.roster = network.enact(next);
+  ASSERT_EQ(network[1].set_roster(network.roster, network.now), absl::OkStatus());
+  network.run(10s);
+  ASSERT_LT(network[kSecond].roster()->version, next.version);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  EXPECT_TRUE(keeps_serving(kFirst));
+  save(kFirst, "two");
+  EXPECT_TRUE(all_read({"one", "two"}));
+}
+
+// Only m0 has a second address. m2 falls silent beside a silent m3, and comes back with a disk that may be
+// old.
+class OneStandby : public SecondNode {
+ protected:
+  OneStandby() { with_two_sites = 1; }
+};
+
+using KnownIssueOfOneStandby = OneStandby;
+
+TEST_F(KnownIssueOfOneStandby, LetsARebootBesideADeadMemberPassWithoutAnOperator) {
+  network.kill(3);
+  network.lose_power(2);
+  network.run(15s);
+  network.start(2);
+  const bool serves = network.run_until_serving(2);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(serves));
+  ASSERT_EQ(network[2].declare_current(network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until_serving(2));
+}
+
+// The first node, m1 and m2 hear and hold just what they do in the test above.
+TEST_F(OneStandby, MayHaveCommittedWithTheSilentMembersSoTheOthersDoNotGoOn) {
+  const auto old_disk = network.node(2).disk.snapshot();
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    const bool crosses = (from == 1 && to != kFirst) || (to == 1 && from != kFirst);
+    return !crosses && carry(from, to, datagram);
+  };
+  cuts = {{kFirst, 2}, {kFirst, 3}, {kSecond, 1}};
+  fail_over();
+  save(kSecond, "two");
+  ASSERT_TRUE(network.run_until_committed({3}, 0, {"one", "two"}));
+
+  network.lose_power(2);
+  network.rewind(2, *old_disk);
+  network.kill(3);
+  network.kill(kSecond);
+  network.run(1s);
+  cuts.clear();
+  incumbents.erase(2);
+  network.passes = [&](auto... arrival) { return carry(arrival...); };
+  network.start(2);
+  network.run(30s);
+  network.offer(kFirst, network.batch(0, 3, "in its place"));
+  network.run(30s);
+  EXPECT_EQ(network.read_committed(1, 0), Payloads{"one"});
 }
 
 TEST_F(SecondNode, ThatOneLiarHasMadeUpStopsNeitherSavingNorAStart) {

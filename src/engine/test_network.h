@@ -94,7 +94,7 @@ class TestNetwork {
     std::deque<custody::Completion> completions;
     int polls = 0, jobs = 0, bulk_jobs = 0;
     bool has_news = false;
-    std::set<MemberId> restarting;  // what it has told its transport
+    std::set<MemberId> restarting, outdated;  // what it has told its transport
     // As a slow disk: its jobs take effect, but the node is not told until the test moves them to
     // `completions`.
     std::optional<custody::Executor> slow_executor;
@@ -463,6 +463,7 @@ class TestNetwork {
     const Output output = (*this)[index].poll(now);
     for (const custody::Notice& notice : output.notices) node(index).log += notice.text + "\n";
     node(index).restarting.insert(output.restarting.begin(), output.restarting.end());
+    node(index).outdated.insert(output.outdated.begin(), output.outdated.end());
     send(index, output.trains);
   }
 

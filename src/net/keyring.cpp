@@ -67,6 +67,11 @@ bool Keyring::is_place_reserved(MemberId peer, Instant now) {
   return entry(peer).incumbent.is_reserved(now);
 }
 
+void Keyring::open_place(MemberId peer, Instant now) {
+  const std::lock_guard lock{mutex_};
+  entry(peer).incumbent.on_outdated(now);
+}
+
 void Keyring::set_posture(Posture posture) {
   const std::lock_guard lock{mutex_};
   if (is_standing_by(std::exchange(posture_, posture)) == is_standing_by(posture)) return;

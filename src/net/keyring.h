@@ -50,6 +50,8 @@ class Keyring {
   // That incumbent is restarting.
   void reserve_place(MemberId peer, Instant now);
   bool is_place_reserved(MemberId peer, Instant now);
+  // That incumbent's release cannot follow the roster.
+  void open_place(MemberId peer, Instant now);
   // A node that stands by has no sessions. So it dials whenever it has something to send.
   void set_posture(Posture posture);
   Posture posture();

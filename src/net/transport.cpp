@@ -159,6 +159,8 @@ void Transport::set_lease(Duration lease) {
 
 void Transport::reserve_place(MemberId peer, Instant now) { parts_->keyring.reserve_place(peer, now); }
 
+void Transport::open_place(MemberId peer, Instant now) { parts_->keyring.open_place(peer, now); }
+
 void Transport::set_posture(Posture posture) {
   if (std::exchange(parts_->posture, posture) != posture) parts_->keyring.set_posture(posture);
 }

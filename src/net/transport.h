@@ -60,6 +60,8 @@ class Transport {
   void set_lease(Duration lease);
   // That peer's node is restarting, so another must wait for longer.
   void reserve_place(MemberId peer, Instant now);
+  // That peer's node runs a release that cannot follow the roster, so for a lease another need not wait.
+  void open_place(MemberId peer, Instant now);
   // While it stands by, nothing is sent or received. A train only causes a dial, for the peer's verdict.
   void set_posture(Posture posture);
 

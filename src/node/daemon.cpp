@@ -249,6 +249,7 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
   transport_->set_lease(engine_->lease());
   transport_->set_posture(engine_->posture());
   for (const MemberId peer : output.restarting) transport_->reserve_place(peer, now);
+  for (const MemberId peer : output.outdated) transport_->open_place(peer, now);
   follow_traffic(now);
   purger_.watch(budget_.total_bytes, now);
   if (awaited_ && awaited_->holds(now)) std::exchange(awaited_, std::nullopt)->promise.set_value();
