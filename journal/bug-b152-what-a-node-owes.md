@@ -37,4 +37,4 @@ B230 also had a `Seek` that answered too early. The stream now counts as moving 
 The manual's drill of a fork failed now and then after this fix. It goes beyond the fault bound, so two histories have committed. A newcomer that fetches the minority's drops it, and fetches it again without end (B186). Since a forked stream is now owed, that node never became ready.
 
 An expelled member's forked stream is therefore not owed while it has no end, once the node has had to give up blocks of it. Only the governors can choose a side then. With that the drill passed 40 runs in 40.
-The loop itself is left, and so a node in that state is `serving` without the stream's last commits. It has no test but the drill.
+A node in that state was `serving` without the stream's last commits. [The loop was then mended](bug-b186-refetching-a-fork.md), and the excuse taken back.

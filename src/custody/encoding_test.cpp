@@ -83,6 +83,10 @@ TEST(Message, SurvivesEncoding) {
   EXPECT_EQ(fingerprint(all), 8531213392616306932U) << "an earlier release would misread these messages";
 }
 
+TEST(Message, OfABranchSaysUnderWhichRosterItWasGiven) {
+  expect_round_trip_and_no_prefix(BranchReply{.roster_version = 3});
+}
+
 TEST(Message, OfARecallSurvivesEncodingAndFitsAtItsLargest) {
   const RecallQuery query{.ticket = UINT64_MAX, .first = kOrigin, .age = 24h * 365};
   const RecallReply reply{query, std::vector<ledger::Sequence>(RecallReply::kStreamsMax, INT64_MAX)};
@@ -169,7 +173,7 @@ TEST(Message, OfAProofFitsWithAllItsPromises) {
   quorum::EpochProof proof{last, kMost, kMost, {}, {kMost, kMost}};
   while (proof.promises.size() < BranchReply::kPromisesMax)
     proof.promises[member_at(UINT16_MAX - proof.promises.size())] = {{kMost, kMost}, UINT32_MAX};
-  EXPECT_LE(encode(BranchReply{{last, {kMost}, kMost}, kMost, true, proof, UINT32_MAX}).size(),
+  EXPECT_LE(encode(BranchReply{{last, {kMost}, kMost}, kMost, true, proof, UINT32_MAX, {}, kMost}).size(),
             streams::kMessageBytesMax);
 }
 

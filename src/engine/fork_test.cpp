@@ -11,6 +11,15 @@ using custody::Reason;
 using custody::State;
 using testing::HasSubstr;
 
+bool carries_votes(ByteView datagram) {
+  for (Reader in{datagram}; in.left() > 0;) {
+    const multicast::Frame frame = multicast::read_frame(in).value();
+    const auto* envelope = std::get_if<multicast::ControlMessage>(&frame);
+    if (envelope && envelope->kind == multicast::ControlMessage::Kind::kVotes) return true;
+  }
+  return false;
+}
+
 // m0's key runs on a second node too, which only m4 hears.
 class Clone : public testing::Test {
  protected:
@@ -194,7 +203,62 @@ TEST_P(WithheldVotesOfTwo, LetNoLedgerReadAHistoryThatOnlyTheGovernorsHaveChosen
     EXPECT_EQ(network.status(index).streams[0].tip, network.status(2).streams[0].tip) << index;
 }
 
+TEST_P(WithheldVotesOfTwo, LetNoVoterChangeSidesThatIsLateToLearnOfTheClose) {
+  ASSERT_NO_FATAL_FAILURE(let_lie(2));
+  ASSERT_NO_FATAL_FAILURE(remove_liars_and_close_at(size - 1));
+  network.passes = [](auto, std::size_t to, ByteView datagram) {
+    return (to != 3 && to != 4) || !carries<custody::Fragment>(datagram);
+  };
+  network.run(20s);
+  ASSERT_LT(network[3].roster()->version, network[2].roster()->version);
+  for (const std::size_t index : {3, 4})
+    EXPECT_EQ(network.status(index).streams[0].tip, network.status(2).streams[0].tip) << index;
+}
+
 INSTANTIATE_TEST_SUITE_P(OfSoManyMembers, WithheldVotesOfTwo, testing::Values(7));
+
+// m0 has no vote, so one of the six voters may lie. m1 keeps back the vote that would commit "a" at m2, the
+// governors close the stream after "b", and m2 is late to get that roster.
+TEST(AWithheldVote, CommitsNoOtherHistoryAtANodeThatIsLateToLearnOfTheClose) {
+  TestNetwork network{7};
+  ledger::Roster next = *network.roster;
+  next.members[0].voter = false;
+  network.found(next);
+  network.start_all();
+  network.run(2s);
+
+  std::vector<Bytes> withheld;
+  bool is_late = true;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    if (to == 2 && is_late && carries<custody::Fragment>(datagram)) return false;
+    if (!carries_votes(datagram)) return true;
+    if (from == 1 && to == 2) withheld.emplace_back(datagram.begin(), datagram.end());
+    return from != 1 && to != 1;
+  };
+  network.isolate({5, 6});
+  network.save_at_clone(0, {5, 6}, 1, "b");
+  network.save(0, 1, "a");
+  for (const std::size_t holder : {1, 2, 3, 4}) ASSERT_TRUE(network.run_until_held(holder, 0, 2));
+  network.run(100ms);
+  network.kill(0);
+  network.heal();
+  for (std::size_t index = 1; index < 7; ++index)
+    ASSERT_TRUE(network.run_until([&] { return network.status(index).streams[0].forked; }));
+
+  next.former_members = {next.members[0]};
+  next.former_members[0].end = {network.status(5).streams[0].tip};
+  next.members.erase(next.members.begin());
+  ASSERT_EQ(network[5].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(20s);
+  ASSERT_EQ(network[2].roster()->version, 1);
+  for (const Bytes& votes : withheld) network[2].on_datagram({member_at(1), votes, network.now}, network.now);
+  ASSERT_TRUE(network.run_until_committed({2}, 0, {"a"}));
+
+  is_late = false;
+  network.run(20s);
+  for (std::size_t index = 3; index < 7; ++index)
+    EXPECT_EQ(network.status(index).streams[0].next_committed, 1) << index;
+}
 
 using KnownIssueOfWithheldVotes = WithheldVotes;
 

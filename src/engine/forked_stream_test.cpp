@@ -4,7 +4,19 @@
 namespace tallyrun::engine {
 namespace {
 
-using AForkedStream = BesideAFork;
+class AForkedStream : public BesideAFork {
+ protected:
+  // No member holds either block.
+  void tell_of_two_seals() {
+    const auto seal_of = [&, epoch = network.status(kOrigin).incarnation](std::uint8_t content) {
+      ledger::Seal seal{member_at(kOrigin), epoch, 9, {content}};
+      seal.signature = test_key(kOrigin).sign(seal.digest(network.roster->network));
+      return seal;
+    };
+    const custody::Message fork{custody::Fork{seal_of(1), seal_of(2)}};
+    network.turn_liar(kOrigin).send_message(member_at(0), encode(fork));
+  }
+};
 
 // As the clients do by default, it stops at the first fault.
 class Ledger {
@@ -71,6 +83,27 @@ TEST_F(AForkedStream, IsErasedOnlyOnceEveryMembersConsumersHavePassedIt) {
     EXPECT_TRUE(network.run_until_trimmed(node, kOrigin, saved.size() + 1));
 }
 
+TEST_F(AForkedStream, IsErasedOnlyOnceAMemberThatLagsHasHadIt) {
+  network.set_retention(1s);
+  network.start_all();
+  network.passes = [](auto, std::size_t to, ByteView datagram) {
+    return to != 2 || !carries_chunk(datagram);
+  };
+  save(3);
+  ASSERT_TRUE(network.run_until_committed({0, 1, 3}, kOrigin, saved));
+  tell_of_two_seals();
+  ASSERT_NO_FATAL_FAILURE(await_reports());
+  expel_and_close(/*trimmed=*/true);
+  network.run(40s);
+  ASSERT_EQ(copy_at(2).tip.next_sequence, 1);
+  for (const std::size_t node : {0, 1, 3}) EXPECT_EQ(copy_at(node).first_sequence, 1) << node;
+
+  network.passes = [](auto...) { return true; };
+  EXPECT_TRUE(network.run_until_committed({2}, kOrigin, saved));
+  for (const std::size_t node : honest)
+    EXPECT_TRUE(network.run_until_trimmed(node, kOrigin, saved.size() + 1));
+}
+
 TEST_F(AForkedStream, ComesBackToAWipedNodeFromItsFloor) {
   network.set_retention(1s);
   network.start_all();
@@ -99,13 +132,7 @@ TEST_F(AForkedStream, StopsNoLedgerAtANodeThatHasNoRoomForItsLastBatches) {
   network.node(2).disk.set_capacity(network.node(2).disk.used_bytes() + 500'000);
   save(1, 1'000'000);
   ASSERT_TRUE(network.run_until_committed({0, 1, 3}, kOrigin, saved));
-  const auto seal_of = [&, epoch = network.status(kOrigin).incarnation](std::uint8_t content) {
-    ledger::Seal seal{member_at(kOrigin), epoch, 9, {content}};
-    seal.signature = test_key(kOrigin).sign(seal.digest(network.roster->network));
-    return seal;
-  };
-  const custody::Message fork{custody::Fork{seal_of(1), seal_of(2)}};
-  network.turn_liar(kOrigin).send_message(member_at(0), encode(fork));
+  tell_of_two_seals();
   ASSERT_NO_FATAL_FAILURE(await_reports());
   EXPECT_FALSE(network.run_until([&] { return books.has_stopped(); }));
 
@@ -113,6 +140,57 @@ TEST_F(AForkedStream, StopsNoLedgerAtANodeThatHasNoRoomForItsLastBatches) {
   ASSERT_TRUE(network.run_until([&] { return books.has_stopped(); }));
   EXPECT_EQ(books.read.size(), saved.size());
 }
+
+// Beyond the fault bound: all but one node are restored from backups, and commit another history.
+class AStreamWithTwoCommittedHistories : public BesideAFork, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    network.start_all();
+    network.run(2s);
+    Members restored{0, 1, 2, 3, kOrigin};
+    std::erase(restored, GetParam());
+    std::map<std::size_t, std::shared_ptr<const store::MemoryFileSystem::Image>> backups;
+    for (const std::size_t node : restored) backups[node] = network.node(node).disk.snapshot();
+    network.stop(kOrigin);
+    network.start(kOrigin);
+    ASSERT_TRUE(network.run_until_serving(kOrigin));
+    network.save(kOrigin, 1, "one history");
+    ASSERT_TRUE(network.run_until_committed(honest, kOrigin, {"one history"}));
+    network.stop(GetParam());
+    for (const auto& [node, backup] : backups) {
+      network.lose_power(node);
+      network.rewind(node, *backup);
+    }
+    for (const std::size_t node : restored) network.start(node);
+    network.run(2s);
+    for (const std::size_t node : restored) network[node].declare_current(network.now).IgnoreError();
+    ASSERT_TRUE(network.run_until_serving(kOrigin));
+    save(1, 20);
+    ASSERT_TRUE(network.run_until_committed(restored, kOrigin, saved));
+    network.start(GetParam());
+    ASSERT_NO_FATAL_FAILURE(await_reports());
+  }
+};
+
+// One of the four is the newcomer's nearest neighbour, which it asks first.
+TEST_P(AStreamWithTwoCommittedHistories, GivesANewcomerTheOneThatAWeakQuorumStandsFor) {
+  constexpr std::size_t kNewcomer = 5;
+  expel();
+  network.run(5s);
+  ledger::Roster next = *network.roster;
+  next.members.push_back(test_member(kNewcomer));
+  enact(next);
+  network.add_node();
+  network.start(kNewcomer);
+  ASSERT_TRUE(network.run_until([&] {
+    return network.state(kNewcomer) == custody::State::kServing &&
+           !network[kNewcomer].is_catching_up(network.now);
+  }));
+  EXPECT_EQ(copy_at(kNewcomer).next_committed, 2);
+  EXPECT_TRUE(network.run_until_committed({kNewcomer}, kOrigin, saved));
+}
+
+INSTANTIATE_TEST_SUITE_P(WhoeverHasTheOther, AStreamWithTwoCommittedHistories, testing::Values(0, 1, 2, 3));
 
 // Only the holders have the last batch, so it lacks votes.
 class AForkedStreamWithATail : public BesideAFork {

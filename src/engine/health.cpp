@@ -106,10 +106,6 @@ bool Health::is_behind(MemberId origin) const {
   // If every copy is lost, no voter is ahead. Only the floors still show that there was more.
   if (parts_.floor_tally.reached(origin).height > parts_.archive->extent(origin).end.height) return true;
   if (stream.end && std::max(stream.next, ledger::kFirstSequence) < stream.end->next) return true;
-  // Peers have supplied both sides of an expelled member's fork, and only the governors can choose.
-  if (stream.forked && !stream.end && context_.roster->find(origin) == nullptr &&
-      parts_.commits.has_truncated(origin))
-    return false;
   const bool may_lack_blocks = parts_.standings.catch_up().is_behind(origin);
   // The voters' tips may be of any history, so only their commits are a measure.
   if (stream.forked)

@@ -138,7 +138,8 @@ void Branches::on_query(MemberId peer, const BranchQuery& query) {
   context_.run(
       context_.reads_of(query.origin),
       [&archive = context_.archive, network = context_.network, query, is_overtaken = is_overtaken(query),
-       committed = commits_.decided(query.origin), end = Landmark::at(context_.last_tip_of(query.origin))] {
+       roster_version = context_.roster->version, committed = commits_.decided(query.origin),
+       end = Landmark::at(context_.last_tip_of(query.origin))] {
         const auto& [origin, landmark, epoch] = query;
         const Comparison comparison = compare(archive, origin, landmark);
         const auto is_final = [&] {
@@ -148,6 +149,7 @@ void Branches::on_query(MemberId peer, const BranchQuery& query) {
         };
         BranchReply reply{query, committed.offset,
                           is_overtaken || (comparison == Comparison::kDiffers && is_final())};
+        reply.roster_version = roster_version;
         if (comparison != Comparison::kAgrees && epoch > 0) reply.proof = proof_after(archive, origin, epoch);
         if (reply.proof && !reply.proof->orphans({epoch, landmark.height})) reply.proof.reset();
         if (comparison == Comparison::kDiffers && !reply.proof)
@@ -265,11 +267,12 @@ bool Branches::is_weak_quorum(const std::set<MemberId>& members) const {
   return std::cmp_greater_equal(std::ranges::count_if(members, votes), commits_.weak_quorum_of_others());
 }
 
-// That of a closed stream may rest on the governors' word alone. If it has forked, both sides are of one
-// epoch, and a voter that changed sides would vote twice.
+// That of a closed stream may rest on the governors' word alone, and so may any under a later roster. If the
+// stream has forked, both sides are of one epoch, and a voter that changed sides would vote twice.
 bool Branches::counts(const BranchReply& refutation) {
   const auto& [origin, block, epoch] = refutation.query;
-  if (!keeper_.has_forked(origin) || context_.end_of(origin) == nullptr) return true;
+  if (!keeper_.has_forked(origin)) return true;
+  if (context_.end_of(origin) == nullptr) return refutation.roster_version <= context_.roster->version;
   const ledger::Tip& decided = commits_.decided(origin);
   return block.height <= decided.height ||
          (block.height == decided.height + 1 && refutation.committed > decided.offset) ||
@@ -285,6 +288,7 @@ void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inq
   const ledger::Tip* held = commits_.voting().find(origin, first.height);
   if (first.height <= commits_.decided(origin).height && held != nullptr && held->hash == first.hash)
     return commits_.halt(origin, now);
+  replicator_.shun(origin, first.hash);
   truncate(origin, [&archive = context_.archive, origin, first]() -> absl::StatusOr<quorum::Link> {
     if (compare(archive, origin, first) != Comparison::kAgrees) return absl::NotFoundError("it is gone");
     return read_link(archive, origin, first.height - 1);

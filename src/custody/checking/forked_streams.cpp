@@ -10,6 +10,8 @@ void ForkedStreams::on_reply(MemberId peer, const BranchReply& reply, Instant no
   if (context_.is_voter(peer)) survey->second.answers[peer] = {reply.committed, now};
   const std::optional<ledger::Tip>& end = survey->second.wanted_end;
   if (!end || reply.query.landmark != Landmark{end->height}) return;
+  // Until it has the close, it keeps the votes that a liar could yet complete.
+  if (0 < reply.roster_version && reply.roster_version < context_.roster->version) return;
   const bool holds_end = reply.instead && reply.instead->hash(context_.network) == end->hash;
   if (holds_end || reply.committed <= committed_here(survey->first)) survey->second.consents.insert(peer);
 }

@@ -27,6 +27,7 @@ absl::Status skip_to(store::Archive& archive, MemberId origin, const ledger::Tip
 
 void Replicator::follow_roster(Instant now) {
   streams_.resize(std::max(streams_.size(), context_.id_limit));
+  for (Stream& stream : streams_) stream.shunned.reset();
   const auto note_retired_keys = [&](MemberId origin) {
     const std::size_t count = context_.roster->find_present_or_former(origin)->retired_keys.size();
     return std::exchange(at(origin).retired_keys, count) != count;
@@ -123,6 +124,7 @@ Replicator::Verdict Replicator::take(MemberId origin, Checks::Check& check, Bloc
   std::size_t count = 0;
   for (; count < blocks.size() && blocks[count].header.follows(stream.taken); ++count) {
     const ledger::Tip tip = blocks[count].tip_after(stream.taken);
+    if (tip.hash == stream.shunned) break;
     if ((count < sound && !goes_back(blocks[count])) || blocks[count].retired_key) {
       const Revocations::Verdict verdict = revocations_.judge(blocks[count]);
       if (verdict == Revocations::Verdict::kForged) break;

@@ -60,6 +60,10 @@ class Replicator {
   void skip(const ledger::Tip& tip, Instant now);
   // Drops the blocks after `tip`, which are orphans. Only Commits may ask for that.
   void truncate(MemberId origin, const ledger::Tip& tip, Instant now);
+  // The voters have committed another block in its place. Whoever supplied it would be asked first again, so
+  // from now on it is rejected like a false one. That lasts until the next roster, which may close the stream
+  // on either side.
+  void shun(MemberId origin, const ledger::Digest& block) { at(origin).shunned = block; }
   // Gives up what a replica has past `tip`, if all of that is still damaged when its turn comes.
   void cut(MemberId origin, const ledger::Tip& tip, Instant now);
 
@@ -110,6 +114,7 @@ class Replicator {
     int writes = 0;
     bool last_write_failed = false;
     int failures = 0;  // since a block was last taken
+    std::optional<ledger::Digest> shunned;
     ledger::BlockFlaw flaw;
     std::shared_ptr<const ledger::Roster> flawed_under;
     std::uint64_t awaited_roster = 0;  // which its next block names

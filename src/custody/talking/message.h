@@ -119,6 +119,7 @@ struct BranchReply {
   std::optional<quorum::EpochProof> proof;
   std::uint32_t promises = 0;           // in the whole proof
   std::optional<ledger::Seal> instead;  // if there is no proof; it may show a fork
+  std::uint64_t roster_version = 0;     // under which it was given. Releases up to 0.6.0 do not say
 
   bool operator==(const BranchReply&) const = default;
 };
