@@ -224,6 +224,56 @@ TEST_F(LastResort, IsNotTheAdviceWhereOnlyTheOriginHasTheBatchesBehindTheDamage)
   EXPECT_THAT(network.node(0).log, testing::HasSubstr("tallyrun resubmit"));
 }
 
+// A ledger at m1 has read a batch, which an epoch block and another batch follow.
+class ALedgerBeforeALostEpochBlock : public LastResort {
+ protected:
+  void SetUp() override {
+    save({kDoomed});
+    position = ledger::Position::at(network.status(1).streams[0].tip);
+    ASSERT_EQ(network.commit(1, "books", {{{member_at(0), position}}}), absl::OkStatus());
+    network.stop(0);
+    network.start(0);
+    ASSERT_TRUE(network.run_until_serving(0));
+    network.run(2s);
+    const ledger::Tip epoch_block = network.status(0).streams[0].tip;
+    ASSERT_EQ(epoch_block.height, 2);
+    network.save(0, 2, "b");
+    ASSERT_TRUE(network.run_until_committed({1}, 0, {kDoomed, "b"}));
+    for (const std::size_t index : {0, 1}) network.stop(index);
+    for (const std::size_t index : {0, 1}) spoil_text(network.node(index).disk, as_text(epoch_block.hash));
+  }
+  void give_up_the_damage() {
+    for (const std::size_t index : {0, 1, 2}) network.start(index);
+    network.run(15s);
+    ledger::Roster next = *network.roster;
+    next.members[0].floor = encode(network[1].checkpoint(member_at(0), /*at_end=*/true).value());
+    next.retention = 5s;
+    ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+    ASSERT_TRUE(
+        network.run_until([&] { return network.node(1).log.find("giving up") != std::string::npos; }));
+    ASSERT_TRUE(network.run_until([&] { return network.status(1).streams[0].damaged_bytes == 0; }));
+  }
+  void expect_ledger_to_go_on() {
+    const absl::StatusOr<Payloads> read = network.read(1, 0, position);
+    ASSERT_EQ(read.status(), absl::OkStatus());
+    EXPECT_EQ(*read, Payloads{"b"});
+  }
+
+  ledger::Position position;
+};
+
+TEST_F(ALedgerBeforeALostEpochBlock, GoesOnOnceThatIsGivenUp) {
+  ASSERT_NO_FATAL_FAILURE(give_up_the_damage());
+  expect_ledger_to_go_on();
+  EXPECT_TRUE(absl::IsFailedPrecondition(network.read(1, 0, {position.next, {1}}).status()));
+}
+
+TEST_F(ALedgerBeforeALostEpochBlock, GoesOnAlsoIfItsLastBatchIsLostWithIt) {
+  for (const std::size_t index : {0, 1}) spoil(index);
+  ASSERT_NO_FATAL_FAILURE(give_up_the_damage());
+  expect_ledger_to_go_on();
+}
+
 // The floor is of blocks that were lost, and replaced since.
 TEST_F(LastResort, ThatHaltsTheOriginLeavesItItsLog) {
   network.start_all();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/try.h"
+#include "custody/talking/compare.h"
 
 namespace tallyrun::custody {
 namespace {
@@ -91,6 +92,10 @@ absl::Status StreamReader::check_position(store::Archive& archive) {
   const ledger::Tip begin = archive.extent(origin_).whole_from();
   if (!held->has_hash() &&
       ledger::Reach::at(begin) == ledger::Reach{position_.next, ledger::mark_of(position_.hash)})
+    return absl::OkStatus();
+  // The block that it names was given up. Whoever has read only commits is on this history.
+  if (position_.next == begin.next_sequence && begin.next_sequence > ledger::kFirstSequence &&
+      begin.mark == kUnknownMark)
     return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the position before batch {} of member {} comes from another history", position_.next,

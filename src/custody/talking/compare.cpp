@@ -1,6 +1,19 @@
 #include "custody/talking/compare.h"
 
+#include "quorum/chain.h"
+
 namespace tallyrun::custody {
+namespace {
+
+// Of a hole that has some. A block has none only if it opens an epoch, or has an entry.
+bool ends_with_batches(store::Archive& archive, const Hole& hole, const ledger::BlockHeader& next) {
+  if (next.height == hole.intact.height + 2) return true;
+  if (hole.may_have_entries) return false;
+  const absl::StatusOr<store::StoredBlock> before = archive.read_block(next.origin, hole.intact.height);
+  return next.incarnation == (before.ok() ? before->header.incarnation : quorum::kFirstEpoch);
+}
+
+}  // namespace
 
 Finding locate(store::Archive& archive, MemberId origin, Landmark landmark) {
   const auto agrees_if = [](bool same) { return same ? Comparison::kAgrees : Comparison::kDiffers; };
@@ -36,14 +49,20 @@ std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId 
   return std::nullopt;
 }
 
-absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset) {
-  const auto blocks = archive.read_blocks(origin, offset, 1);
+absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, const Hole& hole,
+                                             const ledger::Tip& floor) {
+  const auto blocks = archive.read_blocks(origin, hole.end, 1);
   if (!blocks.ok()) return blocks.status();
-  if (blocks->empty() || blocks->front().offset != offset)
+  if (blocks->empty() || blocks->front().offset != hole.end)
     return absl::NotFoundError("no block begins there");
   const ledger::BlockHeader& next = blocks->front().header;
-  return ledger::Tip{offset, next.height - 1, next.first_sequence, next.previous,
-                     ledger::mark_of(next.previous)};
+  const auto mark = [&] {
+    for (const ledger::Tip& known : {hole.intact, floor}) {
+      if (known.next_sequence == next.first_sequence) return known.mark;
+    }
+    return ends_with_batches(archive, hole, next) ? ledger::mark_of(next.previous) : kUnknownMark;
+  };
+  return ledger::Tip{hole.end, next.height - 1, next.first_sequence, next.previous, mark()};
 }
 
 }  // namespace tallyrun::custody

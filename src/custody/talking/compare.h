@@ -27,7 +27,16 @@ std::optional<ledger::Seal> seal_at(store::Archive& archive, const ledger::Netwo
 
 // If the stream ends in damage: the point before it. It reads the disk.
 std::optional<ledger::Tip> before_damaged_end(store::Archive& archive, MemberId origin);
-// The next block says where a lost one ended. The mark is right only if that one had batches.
-absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, Offset offset);
+
+// The mark of a tip behind lost blocks, if nothing shows which of them was the last with batches.
+inline constexpr ledger::Mark kUnknownMark = 0;
+struct Hole {
+  ledger::Tip intact;  // before it
+  Offset end = 0;
+  bool may_have_entries = false;  // of the order
+};
+// The next block says where the lost ones ended. It reads the disk.
+absl::StatusOr<ledger::Tip> tip_after_damage(store::Archive& archive, MemberId origin, const Hole& hole,
+                                             const ledger::Tip& floor);
 
 }  // namespace tallyrun::custody

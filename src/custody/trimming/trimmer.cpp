@@ -18,16 +18,16 @@ Range first_hole(const store::Archive& archive, const ledger::Checkpoint& floor)
 // Where the copy is to begin: at the floor, or where its damage ends if that is before. NOT_FOUND if the
 // floor is of another history. After any other failure, a later tick asks again.
 absl::StatusOr<ledger::Tip> find_beginning(store::Archive& archive, MemberId origin, const ledger::Tip& floor,
-                                           Offset until) {
+                                           const Hole& hole) {
   const absl::Status astray = absl::NotFoundError("the floor does not lie on the copy");
   const ledger::Tip end = archive.extent(origin).end;
-  if (floor.may_follow(end) && until < end.offset)
-    return tip_after_damage(archive, origin, until).value_or(floor);
+  if (floor.may_follow(end) && hole.end < end.offset)
+    return tip_after_damage(archive, origin, hole, floor).value_or(floor);
   if (floor.offset > end.offset) return astray;
   const absl::StatusOr<ledger::Tip> held = archive.tip_at(origin, floor.offset);
   if (absl::IsUnavailable(held.status())) return held;
   if (held.ok() ? *held != floor : !absl::IsDataLoss(held.status())) return astray;
-  const auto begin = until < floor.offset ? tip_after_damage(archive, origin, until) : floor;
+  const auto begin = hole.end < floor.offset ? tip_after_damage(archive, origin, hole, floor) : floor;
   if (absl::IsUnavailable(begin.status()) || absl::IsDataLoss(begin.status())) return begin;
   return begin.value_or(floor);
 }
@@ -310,8 +310,11 @@ void Trimmer::recall_omissions() {
     const std::uint64_t last = memory_.latest().at(origin).height;
     if (last <= context_.archive.extent(origin).begin.height) continue;
     const absl::StatusOr<ledger::Tip> begin = context_.archive.tip_at(origin, hole.begin);
-    const auto end = hole.end < floor.offset ? tip_after_damage(context_.archive, origin, hole.end) : floor;
-    if (!begin.ok() || !end.ok() || last < begin->height || end->height <= last) continue;
+    if (!begin.ok()) continue;
+    const Hole omitted{*begin, hole.end, context_.roster->order_from.has_value()};
+    const auto end =
+        hole.end < floor.offset ? tip_after_damage(context_.archive, origin, omitted, floor) : floor;
+    if (!end.ok() || last < begin->height || end->height <= last) continue;
     context_.archive.omit(origin, {*begin, *end});
   }
 }
@@ -335,8 +338,9 @@ void Trimmer::trim(const ledger::Checkpoint& floor, Offset until, const ledger::
   ++jobs_;
   context_.run(
       upkeep_of(context_.archive.store_of(floor.origin)),
-      [&archive = context_.archive, origin = floor.origin, tip = floor.tip, until] {
-        return find_beginning(archive, origin, tip, until);
+      [&archive = context_.archive, origin = floor.origin, tip = floor.tip,
+       hole = Hole{intact, until, context_.roster->order_from.has_value()}] {
+        return find_beginning(archive, origin, tip, hole);
       },
       [this, floor, intact](const absl::StatusOr<ledger::Tip>& begin, Instant now) {
         --jobs_;
