@@ -19,6 +19,23 @@ Both fields are additive: an earlier node ignores the request's, and drops the r
 
 **Tests.** `OwnedConsumer.HoldsBlocksWithoutBatchesIfItKeepsWholeBlocks`, and `test_an_archive_that_rests_stays_in_one_piece_though_the_order_fills_idle_streams` in `tests/shipping/archive_gaps_test.py`.
 
+**A fault in the fix.** `verify` went by a part's end alone. An origin could sign a batch 0, whose part ends before batch 1 too, and it passed as committed. A part must now also begin there: `AnArchiveInTwoParts.…`.
+
+## Two more ways into pieces
+
+A tester of the fix found both, with plain use.
+
+| how | cause | fix |
+| --- | --- | --- |
+| A leaver's stream is closed with `--trim` while the archive rests. | The order to erase waits only for batches. | A node trims no block above its own archive's height, whatever the floor. |
+| The archive is put back from a backup. | Its later commits had let the entries after that backup go. | The two parts are linked. |
+
+**The link.** A block that has only an entry names the whole hash of the last block with batches, in its terms, and the voters check that. A node keeps the seal of the block at its floor, and the next block's hash fixes that seal.
+So `FetchBlocks` gives the seal, `archive` keeps it in a file, and `verify` asks no certificate of a part that it links to a proven one. That also mends a rest beyond a longest lag, or a suspension, which missed no batch.
+It is not in the index, since 0.6.0 refuses an index with an unknown field. If the node gives no seal, `archive` says at once that the roster must be kept.
+
+**Tests.** `AnOrderToEraseEntries.…`, `AnArchiveWithALink.…`.
+
 ## What is left
 
-An archive that is in pieces already stays so, since the links are erased at every member. It also still breaks where a longest lag or a suspension lets the members trim what it holds.
+An archive that is in pieces already stays so, since the links are erased at every member. A seal links nothing if its block opens an epoch, and a node has none while its trim lags behind its floor.

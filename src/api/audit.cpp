@@ -27,18 +27,23 @@ struct Notary {
   }
 };
 
-absl::StatusOr<Encoded> fetch_blocks(custody::Delivery& delivery, const Notary& notary,
-                                     const v1::FetchBlocksRequest& request) {
-  const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
-  TALLYRUN_TRY(origin);
+absl::StatusOr<Encoded> fetch_blocks(custody::Delivery& delivery, const Notary& notary, MemberId origin,
+                                     const ledger::Seal& at_floor, const v1::FetchBlocksRequest& request) {
   const auto start = request.or_oldest() ? custody::Start::kOldest : custody::Start::kBeginning;
-  const auto fetched = delivery.fetch_blocks(*origin, request.offset(), start, kResponseBytes);
+  const auto fetched = delivery.fetch_blocks(origin, request.offset(), start, kResponseBytes);
   TALLYRUN_TRY(fetched);
   v1::Blocks response;
   response.set_network(notary.network.data(), notary.network.size());
   *response.mutable_begin() = rpc::to_message(fetched->begin);
-  if (fetched->begin.offset > request.offset())
-    *response.mutable_trimmed() = notary.note_trim(*origin, fetched->begin);
+  if (fetched->begin.offset > request.offset()) {
+    *response.mutable_trimmed() = notary.note_trim(origin, fetched->begin);
+    if (at_floor.hash(notary.network) == fetched->begin.hash) {
+      Bytes seal;
+      Writer writer{seal};
+      ledger::write_seal(writer, at_floor);
+      response.set_seal_before(seal.data(), seal.size());
+    }
+  }
   return encode_with_blocks(response, v1::Blocks::kBlocksFieldNumber, fetched->blocks);
 }
 
@@ -68,9 +73,13 @@ void add_audit(Router& router, Backend& backend, const Budget& outbox) {
   router.add<v1::FetchBlocksRequest>(route("FetchBlocks"), [&](Call& call, const auto& request) {
     backend.ask([&backend, request, self = backend.options().self, reply = Reply{call}](
                     engine::Engine& engine, Instant) {
+      const absl::StatusOr<MemberId> origin = rpc::to_member(request.origin());
+      if (!origin.ok()) return reply(origin.status());
       const Notary notary{self, engine.roster()->network, engine.member_key()};
       reply_with(backend, reply,
-                 [&backend, notary, request] { return fetch_blocks(backend.delivery(), notary, request); });
+                 [&backend, notary, origin = *origin, at_floor = engine.seal_at_floor(*origin), request] {
+                   return fetch_blocks(backend.delivery(), notary, origin, at_floor, request);
+                 });
     });
   });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "archiving/link.h"
 #include "base/try.h"
 #include "custody/delivering/verify.h"
 #include "ledger/boundary.h"
@@ -88,17 +89,34 @@ absl::Status Reader::read(MemberId origin, Visitor visit) const {
         name));
   }
   std::optional<ledger::Tip> last_judged;  // each proof costs a quorum's signatures
+  std::optional<ledger::Seal> last_with_batches;
+  const auto note_and_visit = [&](const ledger::HashedBlock& block) {
+    if (!block.batches.empty()) last_with_batches = block.seal();
+    return visit(block);
+  };
+  Flaws unproven;  // unless the parts that are linked to them end with a proof
+  const auto give_up_on_proofs = [&] {
+    std::ranges::move(std::exchange(unproven, {}), std::back_inserter(flaws));
+  };
   for (const Index::Part& part : parts) {
+    if (!unproven.empty() &&
+        !(last_with_batches && is_linked(folder_, roster_.network, *last_with_batches, part.begin.tip)))
+      give_up_on_proofs();
     if (const ledger::Sequence first = part.begin.tip.next_sequence; first != next)
       flaws.push_back(fmt::format("the archive lacks batches {} to {} of {}", next, first - 1, name));
-    TALLYRUN_TRY(read_part(origin, part, visit, flaws));
+    TALLYRUN_TRY(read_part(origin, part, note_and_visit, flaws));
     next = part.end.tip.next_sequence;
-    if (next == ledger::kFirstSequence && &part != &parts.back()) continue;  // it has no batch to prove
+    const bool has_no_batch_to_prove = !last_with_batches && next == ledger::kFirstSequence;
+    if (has_no_batch_to_prove && &part != &parts.back()) continue;
     if (std::exchange(last_judged, part.end.tip) == part.end.tip) continue;
-    if (const absl::Status proven = check_end(origin, part.end.tip); !proven.ok())
-      flaws.push_back(fmt::format("nothing proves that batch {} of {} is committed: {}", next - 1, name,
-                                  std::string{proven.message()}));
+    if (const absl::Status proven = check_end(origin, part.end.tip); proven.ok()) {
+      unproven.clear();
+    } else {
+      unproven.push_back(fmt::format("nothing proves that batch {} of {} is committed: {}", next - 1, name,
+                                     std::string{proven.message()}));
+    }
   }
+  give_up_on_proofs();
   if (flaws.empty()) return absl::OkStatus();
   if (const std::size_t count = flaws.size(); count > kFlawsTold) {
     flaws.resize(kFlawsTold);

@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include "archiving/link.h"
 #include "archiving/writer.h"
+#include "base/known_issue.h"
 #include "ledger/roster_chain.h"
+#include "ledger/validity.h"
 #include "node/temporary_directory.h"
+#include "rpc/trim_note.h"
 #include "store/test_streams.h"
 
 namespace tallyrun::archiving {
@@ -56,6 +60,128 @@ TEST_F(AnArchiveThatStopsBeforeAFormerMembersEnd, NeedsTheRosterOfItsTimeIfAllSi
   archive_with_signatures_of({3, 4});
   EXPECT_EQ(verdict_under(first), absl::OkStatus());
   EXPECT_THAT(std::string{verdict_under(later).message()}, testing::HasSubstr("may be false"));
+}
+
+using KnownIssueOfFormerKeys = AnArchiveThatStopsBeforeAFormerMembersEnd;
+
+TEST_F(KnownIssueOfFormerKeys, ProveNoOtherHistoryBesideOneLiar) {
+  stream.rewind(0);
+  stream.grow(0);
+  archive_with_signatures_of({0, 4});
+  EXPECTED_TO_FAIL(EXPECT_NE(verdict_under(later), absl::OkStatus()));
+}
+
+using KnownIssueOfAFalseBeginning = AnArchiveThatStopsBeforeAFormerMembersEnd;
+
+TEST_F(KnownIssueOfAFalseBeginning, DoesNotPassOnOneMembersWord) {
+  later.feature_level = ledger::kLevelOfTrimNotes;
+  v1::TrimNote note;
+  note.set_member(0);
+  note.set_origin(index_of(stream.origin));
+  note.set_height(1);
+  rpc::sign(note, store::kNetwork, key_of(member_at(0)));
+  Writer writer = Writer::open(folder.path(), store::kNetwork).value();
+  writer.explain(note);
+  ASSERT_OK(writer.skip_to(stream.origin, stream.tips[1]));
+  ASSERT_OK(writer.append(stream.origin, stream.blocks[1].bytes));
+  ASSERT_OK(writer.keep_uncertified(stream.origin));
+  EXPECTED_TO_FAIL(EXPECT_NE(verdict_under(later), absl::OkStatus()));
+}
+
+// Its first part has no certificate, and no hash leads from there to the second.
+class AnArchiveInTwoParts : public testing::Test {
+ protected:
+  void SetUp() override {
+    const ledger::PublicKey key = key_of(stream.origin).public_key();
+    roster.members.push_back({.id = stream.origin, .keys = {key}, .producers = {{.key = key}}});
+  }
+  // The second part is the stream's last block.
+  void archive_after(const store::TestStream& unproven) {
+    const auto configuration = quorum::Configuration::of(roster);
+    quorum::Certificate cut{store::kNetwork, configuration.digest()};
+    cut.streams[stream.origin] = {stream.tips.back(), stream.blocks.back().seal()};
+    cut.signatures[stream.origin] = stream.key.sign(statement(configuration, cut.tips()));
+    Writer writer = Writer::open(folder.path(), store::kNetwork).value();
+    ASSERT_OK(writer.skip_to(stream.origin, unproven.tips.front()));
+    ASSERT_OK(writer.append(stream.origin, unproven.blocks.front().bytes));
+    ASSERT_OK(writer.skip_to(stream.origin, stream.tips.end()[-2]));
+    ASSERT_OK(writer.append(stream.origin, stream.blocks.back().bytes));
+    ASSERT_OK(writer.certify(cut, cut.tips()));
+  }
+  std::string verdict() const {
+    return Reader::open(folder.path(), roster)
+        ->read(stream.origin, [](auto&&) { return absl::OkStatus(); })
+        .ToString();
+  }
+
+  node::TemporaryDirectory folder;
+  store::TestStream stream{member_at(0)};
+  ledger::Roster roster{.network = store::kNetwork};
+};
+
+TEST_F(AnArchiveInTwoParts, PassesIfTheFirstHasNoBatch) {
+  for (const std::size_t batches : {0, 0, 1}) stream.grow(batches);
+  archive_after(stream);
+  EXPECT_EQ(verdict(), "OK");
+}
+
+TEST_F(AnArchiveInTwoParts, FailsIfTheFirstHasABatch) {
+  for (const std::size_t batches : {1, 0, 1}) stream.grow(batches);
+  archive_after(stream);
+  EXPECT_THAT(verdict(), testing::HasSubstr("nothing proves that batch 1 "));
+}
+
+// The block that is missing has an entry of the order.
+class AnArchiveWithALink : public AnArchiveInTwoParts {
+ protected:
+  void SetUp() override {
+    AnArchiveInTwoParts::SetUp();
+    const ledger::HashedBlock first = stream.grow(1);
+    link = entry_after(first);
+    stream.tips.push_back(stream.blocks.emplace_back(link).tip_after(stream.tips.back()));
+    stream.grow(1);
+    rival.grow(1);
+  }
+  ledger::HashedBlock entry_after(const ledger::HashedBlock& block) const {
+    const ledger::Terms terms{1, ledger::with_last_read(block.header.terms.numbers, block.hash)};
+    return ledger::seal_block({store::kNetwork, stream.origin, 1}, block.tip_after({}), {}, stream.key, terms,
+                              {}, Bytes{1});
+  }
+
+  ledger::HashedBlock link;
+  store::TestStream rival{.origin = stream.origin, .incarnation = 2};
+};
+
+TEST_F(AnArchiveWithALink, Passes) {
+  archive_after(stream);
+  ASSERT_OK(write_link(folder.path(), link.seal()));
+  EXPECT_EQ(verdict(), "OK");
+}
+
+TEST_F(AnArchiveWithALink, FailsIfThatNamesAnotherBatch) {
+  archive_after(rival);
+  ASSERT_OK(write_link(folder.path(), link.seal()));
+  EXPECT_THAT(verdict(), testing::HasSubstr("nothing proves that batch 1 "));
+}
+
+TEST_F(AnArchiveWithALink, FailsIfItsOriginHasMadeThatUp) {
+  archive_after(rival);
+  ASSERT_OK(write_link(folder.path(), entry_after(rival.blocks.front()).seal()));
+  EXPECT_THAT(verdict(), testing::HasSubstr("nothing proves that batch 1 "));
+}
+
+TEST_F(AnArchiveInTwoParts, FailsIfABatchLiesBetweenThem) {
+  for (const std::size_t batches : {0, 1, 1}) stream.grow(batches);
+  archive_after(stream);
+  EXPECT_THAT(verdict(), testing::HasSubstr("lacks batches 1 to 1 "));
+}
+
+TEST_F(AnArchiveInTwoParts, FailsIfItsOriginHasMadeUpABatchBeforeTheFirst) {
+  for (const std::size_t batches : {0, 0, 0, 1}) stream.grow(batches);
+  store::TestStream forged{.origin = stream.origin, .tips = {{.next_sequence = 0}}};
+  forged.grow(1);
+  archive_after(forged);
+  EXPECT_THAT(verdict(), testing::HasSubstr("nothing proves that batch 0 "));
 }
 
 }  // namespace

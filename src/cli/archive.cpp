@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "api/wording.h"
+#include "archiving/link.h"
 #include "archiving/writer.h"
 #include "base/try.h"
 #include "cli/put.h"
@@ -46,6 +47,15 @@ bool has_caught_up(const v1::NodeStatus& status) {
 }
 
 bool is_removed(const v1::NodeStatus& status) { return status.state() == "removed"; }
+
+// The voters end a removed member's stream a little later, which commits the batches that were under way.
+bool may_yet_commit(const v1::NodeStatus& status) {
+  return std::ranges::any_of(status.former_members(), [&](const v1::MemberStatus& it) {
+    const std::uint64_t end = it.has_end_sequence() ? it.end_sequence() : UINT64_MAX;
+    return it.id() == status.member() && !it.forked() &&
+           it.next_committed() < std::min(it.next_sequence(), end);
+  });
+}
 
 bool has_forked(const v1::NodeStatus& status, MemberId origin) {
   const auto is_it = [&](const v1::MemberStatus& member) {
@@ -123,6 +133,7 @@ class Archiver {
 
   // The voters may be out of its reach, or have trimmed its tips. So it keeps all before it asks them.
   absl::Status finish_at_removed_node() {
+    TALLYRUN_TRY(await_last_commits());
     const Instant deadline = Instant::clock::now() + 1min;  // it may just have started
     for (; !has_reached(&v1::MemberStatus::next_committed); std::this_thread::sleep_for(kBetweenCuts)) {
       if (Instant::clock::now() > deadline)
@@ -139,6 +150,21 @@ class Archiver {
           "reached");
     }
     return outcome_;
+  }
+
+  absl::Status await_last_commits() {
+    const Instant deadline = Instant::clock::now() + 1min;
+    while (may_yet_commit(status_) && Instant::clock::now() < deadline) {
+      TALLYRUN_TRY(copy_up_to_breaks());
+      tell("waiting: the member is removed, and its last batches may yet commit");
+      std::this_thread::sleep_for(kBetweenCuts);
+      status_ = node_.status().value_or(status_);
+    }
+    if (may_yet_commit(status_)) {
+      outcome_ = absl::UnavailableError(
+          "the node has not learned which of its own last batches are committed; run this again once it has");
+    }
+    return absl::OkStatus();
   }
 
   bool is_at_home() const { return writer_.home() == member_at(status_.member()); }
@@ -285,7 +311,7 @@ class Archiver {
       TALLYRUN_TRY(begin);
       const bool skips = !writer_.end(origin) || begin->offset > reached();
       if (fetched->has_trimmed() && !writer_.has_stream(origin)) writer_.explain(fetched->trimmed());
-      if (skips) TALLYRUN_TRY(skip_to(origin, *begin));
+      if (skips) TALLYRUN_TRY(skip_to(origin, *begin, as_bytes(fetched->seal_before())));
       if (!skips && fetched->blocks().empty()) {
         if (!goal || has_forked(status_, origin)) return absl::OkStatus();
         return pass_over(origin, absl::UnavailableError("the node lacks some of it"));
@@ -303,7 +329,7 @@ class Archiver {
   }
 
   // To wait for what is trimmed would lose the rest of the stream too, and hold back its trimming for good.
-  absl::Status skip_to(MemberId origin, const ledger::Tip& tip) {
+  absl::Status skip_to(MemberId origin, const ledger::Tip& tip, ByteView seal_before) {
     if (tip.next_sequence > writer_.end(origin).value_or(ledger::Tip{}).next_sequence) {
       if (!is_at_home()) return belongs_elsewhere();
       if (writer_.has_begun() || writer_.has_stream(origin)) {
@@ -314,8 +340,22 @@ class Archiver {
         tell(fmt::format("the stream of {} begins at batch {}, since the node has trimmed the rest",
                          name_of(origin), tip.next_sequence));
       }
+    } else if (tip.next_sequence > ledger::kFirstSequence) {
+      TALLYRUN_TRY(link_to(origin, tip, seal_before));
     }
     return writer_.skip_to(origin, tip);
+  }
+
+  absl::Status link_to(MemberId origin, const ledger::Tip& tip, ByteView seal_before) {
+    Reader reader{seal_before};
+    const ledger::Seal seal = ledger::read_seal(reader);
+    if (reader.ok() && seal.origin == origin && seal.hash(writer_.network()) == tip.hash)
+      return archiving::write_link(options_.folder, seal);
+    tell(fmt::format(
+        "the node has trimmed the blocks that link batch {} of {} to later certificates; keep the "
+        "present roster, which `verify` will need for it once keys are retired",
+        tip.next_sequence - 1, name_of(origin)));
+    return absl::OkStatus();
   }
 
   // The node may never reach the archive's position in a halted stream.

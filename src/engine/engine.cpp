@@ -291,6 +291,8 @@ absl::StatusOr<ledger::Checkpoint> Engine::checkpoint(MemberId origin, bool at_e
                  : "this node cannot vouch for the end of that stream now; ask again, or ask another");
 }
 
+const ledger::Seal& Engine::seal_at_floor(MemberId origin) const { return parts_.floors.stored(origin).seal; }
+
 void Engine::compare_copies(MemberId origin, custody::OnCopies on_copies, Instant now) {
   parts_.census.take(origin, std::move(on_copies), now);
 }

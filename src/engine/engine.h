@@ -177,6 +177,7 @@ class Engine {
   // For the governors to make a floor of: the one that this node has stored or, if there is none or `at_end`,
   // the end of what it holds. It may read the disk.
   absl::StatusOr<ledger::Checkpoint> checkpoint(MemberId origin, bool at_end) const;
+  const ledger::Seal& seal_at_floor(MemberId origin) const;
   // Asks every member what it holds of a stream, which may take a lease. RESOURCE_EXHAUSTED: too many ask.
   void compare_copies(MemberId origin, custody::OnCopies on_copies, Instant now);
   // Checks every step up to a newer roster. It takes what the voters have committed, and a last resort, and

@@ -61,6 +61,49 @@ TEST_F(AnEarlyOrderToErase, LetsAConsumerBeginBesideAFullNode) {
   EXPECT_EQ(network.commit(1, "late", {{{member_at(3), {2}}}}), absl::OkStatus());
 }
 
+TEST(AnOrderToEraseEntries, LeavesThemToAnArchiveThatHasYetToCopyThem) {
+  TestNetwork network{4};
+  ledger::Roster next = *network.roster;
+  next.retention = 1s;
+  next.order_from.emplace();
+  network.found(next);
+  network.start_all();
+  const auto copy_at = [&](std::size_t member) { return network.status(member).streams.at(3); };
+  const auto archive_up_to = [&](const ledger::Tip& tip) {
+    std::optional<absl::Status> status;
+    const auto commit = [&] {
+      network[0].commit(
+          "archive", {{{member_at(3), {tip.next_sequence}}}}, [&](const absl::Status& it) { status = it; },
+          network.now);
+    };
+    const custody::Caller archive{.mark = 1, .heights = {{member_at(3), tip.height}}};
+    ASSERT_EQ(network[0].act_as(archive, "archive", commit, network.now), absl::OkStatus());
+    ASSERT_TRUE(network.run_until([&] { return status.has_value(); }));
+    ASSERT_EQ(status, absl::OkStatus());
+  };
+  ASSERT_NO_FATAL_FAILURE(archive_up_to({}));
+  network.save(3, 1, "archived");
+  ASSERT_TRUE(network.run_until_committed({0}, 3, {"archived"}));
+  const ledger::Tip archived = copy_at(0).tip;
+  ASSERT_NO_FATAL_FAILURE(archive_up_to(archived));
+  network.save(1, 1, "to be ordered");
+  network.run(30s);
+  const ledger::Tip end = copy_at(0).tip;
+  ASSERT_GT(end.height, archived.height);
+
+  network.kill(3);
+  next.former_members = {next.members.back()};
+  next.former_members[0].end = {.tip = end, .trimmed = true, .last_read = archived.hash};
+  next.members.pop_back();
+  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(40s);
+  EXPECT_LE(copy_at(0).retained.begin, archived.offset);
+
+  ASSERT_NO_FATAL_FAILURE(archive_up_to(end));
+  for (const std::size_t member : {0, 1, 2})
+    EXPECT_TRUE(network.run_until([&] { return copy_at(member).retained.empty(); })) << member;
+}
+
 TEST_F(AnOrderToErase, WaitsForAConsumerWhoseNodeThenLosesItsDisk) {
   EXPECT_THAT(copy_at(1).pinned_by, testing::ElementsAre(member_at(0)));
   network.wipe(0);

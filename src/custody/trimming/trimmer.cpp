@@ -68,7 +68,8 @@ void Trimmer::tick(Instant now) {
       }
     } else if (floor.tip.height > extent.end.height) {
       on_other_history(floor, now);
-    } else if ((may_erase(origin, floor.tip) && floor.tip.height <= consumers_.ordered(origin)) ||
+    } else if ((may_erase(origin, floor.tip) &&
+                floor.tip.height <= std::min(consumers_.ordered(origin), consumers_.archived(origin))) ||
                (has_waited && floor.tip.offset > extent.end.offset)) {
       if (absences_.lets_go(origin, floor.tip.height)) trim(floor, floor.tip.offset, floor.tip);
     } else if (has_waited) {
