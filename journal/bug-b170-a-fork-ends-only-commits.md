@@ -31,4 +31,4 @@ The origin's own node still supplies its whole log, so stop it.
 **Cost.** Ledgers hear of a fork a second or two later, and not while their node hears no quorum. Status and the log tell at once. Changing sides waits for a member that is away, until it is suspended.
 
 **What is left.** Two liars can still leave ledgers at different places until the governors close the stream.
-B173, an order that stands beside a fork, remains where only one node has seen blocks commit that carry a voter's word: `tallyrun-sim --ordered --seeds 8820655`, with a forking member and a lost disk among four.
+B173, an order that stands beside a fork, remains where only one node has seen blocks commit that carry a voter's word: `tallyrun-sim --ordered --seeds 8820655`, with a forking member and a lost disk among four. That is [beyond the fault bound](bug-b173-order-beside-a-fork.md).

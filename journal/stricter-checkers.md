@@ -29,7 +29,7 @@ The same reading found that `ClosedJunk.IsErasedWhichever…` may no longer cove
 
 ## A clause that no node can keep
 
-`orphans.cpp` forbids leaving a fork's branch that a quorum *might* have committed. Seed 422 broke it on one build, though every member had said that it committed nothing there. The clause is unchanged, and the seed passes only because its run has shifted.
+`orphans.cpp` forbids leaving a fork's branch that a quorum *might* have committed. Seed 422 broke it on one build, though every member had said that it committed nothing there. The clause is unchanged, and the seed passes only because its run has shifted. [By reading, the clause is too strict](bug-b173-order-beside-a-fork.md#seed-422).
 
 ## Not done
 

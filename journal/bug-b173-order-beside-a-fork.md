@@ -1,0 +1,35 @@
+# B173: the order stood beside a fork
+
+**Found by** outside tests of 0.6.0, as ordered seeds of the fault simulator. [The fix of B170](bug-b170-a-fork-ends-only-commits.md) left one of them, 8820655.
+
+## That seed
+
+Of four voters, one forks and another loses its replicas. That is two faulty voters where one is borne. Only one honest node is left that has seen the fork's last blocks commit, and it has trimmed them, under a longest lag.
+It has accepted a slot that names them, and that acceptance binds every later term. The others can neither fetch those blocks nor take one voter's word for them. We found no safe way on without the governors.
+
+## Is there a case within the bound?
+
+We changed the storm so that a member forks in every seed, and played 1,200 ordered seeds. 26 failed.
+
+| seeds | what happened |
+| --- | --- |
+| 14 | Only the forked member's own ledger waited: see below. |
+| 7 | The order stood, or one ledger did, with more voters faulty or away than are borne. In five the fork was among two or three voters, who bear none, or just after a change from so few. We read their faults, and did not trace them. |
+| 2 | The simulated governors resumed an order that was going on, and the voters rightly refused. |
+| 1 | Two nodes read different cuts, after a fork, a restored disk and a removal among four had let two histories commit. |
+| 1 | A cut left out a stream after most disks were lost. Not traced. |
+| 1 | A reader was wrongly told of another history: [B156](bug-b156-three-seeds.md). |
+
+In none did the order stop for all within the bound.
+
+## Seed 422
+
+It broke "no fork is hidden" on [one earlier build](stricter-checkers.md#a-clause-that-no-node-can-keep), which we did not rebuild, and none of the 1,200 seeds does.
+By reading, the oracle was wrong. It forbids leaving a side that a quorum has *held*. The product leaves it once every member has said that it has not *committed* it, and has forgotten the votes. Without that, no close could end a fork whose votes were withheld.
+The product's rule did have [two gaps](bug-b172-changing-sides.md), which are mended. The clause is unchanged.
+
+## What is left
+
+Beyond the bound the order can stand until the governors act.
+
+A forked member keeps its own log as evidence, and takes no other history into it. If another side has committed, its own ledger of the order never gets those batches. That member must join anew in any case.
