@@ -10,6 +10,26 @@ A subscription's first response now names every stream, so both libraries' curso
 
 **Test.** `test_a_rewind_to_a_subscribers_cursor_takes_back_the_streams_that_had_no_batch_then` in `tests/shipping/consumers_test.py`.
 
+## Streams that no cursor can name
+
+That left the stream of a member that joined after the backup, and those that a cursor from `Seek` left out because they had nothing older.
+
+The node cannot tell such a cursor from the documented rewind of one stream, which must leave the other positions alone.
+
+| option | |
+| --- | --- |
+| Take every unnamed stream back. | A reader by name would get all other streams again after the rewind of one. |
+| Refuse a rewind that leaves a stream out. | It breaks the same programs. |
+| A flag for "this cursor is whole". | No released program sets it, and a cursor is a plain map in its ledger's database. |
+| **Keep the position, and hold the stream.** | It is right under both readings. |
+
+**Fix.** A rewind marks each stream that it leaves out. The consumer holds all that is left of it until a commit names it, and that commit may lie behind the position, as the restored ledger's will. The mark is stored with the consumer.
+`Seek` now also names the beginning of a stream that is not trimmed.
+
+**Cost.** After the rewind of one stream, a reader that commits only what has moved keeps the quiet streams' last batches until they move. `consumer list` says so. A node that goes back to 0.6.0 forgets the marks.
+
+**Tests.** `Consumer.HoldsAStreamThatItsRewindLeftOutUntilACommitNamesIt`, `Seeking.NamesTheBeginningOfAStreamUnlessThatIsTrimmed`, and `test_the_list_names_the_streams_that_a_rewind_has_left_out`.
+
 ## What is left
 
-A cursor cannot name a member that joined after it was stored, and one from `Seek` leaves out the streams that have nothing older. To take every unnamed stream back would break the documented rewind of one stream.
+A reader that resumes *by name* goes on at the old position in a stream that was left out, as the rewind of one stream requires. A restored ledger subscribes from its own cursor, and `consumer set --since` names every stream.

@@ -224,8 +224,9 @@ absl::StatusOr<std::map<std::string, ConsumerCursor>> Node::consumers() const {
   for (const auto& consumer : response->consumers()) {
     absl::StatusOr<ledger::Cursor> cursor = rpc::from_message(consumer.cursor());
     TALLYRUN_TRY(cursor);
-    consumers.emplace(consumer.name(),
-                      ConsumerCursor{*std::move(cursor), consumer.only_these_streams(), consumer.rewound()});
+    ConsumerCursor& added =
+        consumers[consumer.name()] = {*std::move(cursor), consumer.only_these_streams(), consumer.rewound()};
+    for (const std::uint32_t origin : consumer.left_out()) added.left_out.insert(member_at(origin));
   }
   return consumers;
 }

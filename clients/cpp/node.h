@@ -4,6 +4,7 @@
 #include <grpcpp/channel.h>
 
 #include <filesystem>
+#include <set>
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
@@ -32,7 +33,8 @@ struct Endpoint {
 
 struct ConsumerCursor : ledger::Cursor {
   bool only_these_streams = false;
-  bool rewound = false;  // with the node's disk, so these may not be its last positions
+  bool rewound = false;         // with the node's disk, so these may not be its last positions
+  std::set<MemberId> left_out;  // by a rewind, so it holds all that is left of these streams
 
   bool holds(MemberId origin) const { return !only_these_streams || positions.contains(origin); }
 };
@@ -74,7 +76,8 @@ class Node {
   // The same for a reader of the order that has stored this cut. A digest of another history is refused.
   absl::Status commit_cut(const std::string& consumer, std::uint64_t cut, bool rewind = false,
                           const std::string& digest = {}) const;
-  // A commit that may also move positions back.
+  // A commit that may also move positions back. A stream that it leaves out is held whole until it is
+  // committed.
   absl::Status rewind(const std::string& consumer, const ledger::Cursor& cursor,
                       bool only_these_streams = false) const;
   // Either of those, with all of the request's fields. It sets the fence itself.

@@ -217,6 +217,7 @@ v1::ListConsumersResponse list_consumers(const engine::Engine& engine) {
     *added.mutable_cursor() = rpc::to_message(consumer.cursor);
     added.set_rewound(consumer.rewound);
     added.set_only_these_streams(consumer.only_these_streams);
+    for (const MemberId origin : consumer.left_out) added.add_left_out(index_of(origin));
   }
   return response;
 }

@@ -30,6 +30,10 @@ absl::StatusOr<Seeking> Seeking::of(const v1::SeekRequest& request, const engine
     if (is_sought(request, member->id))
       seeking.level_[member->id] = engine.may_claim(engine::Claim::kLevel, now, {&member->id, 1});
   }
+  const custody::Status status = engine.status(now).custody;
+  for (const custody::StreamStatus& stream : status.streams) {
+    if (stream.first_sequence <= ledger::kFirstSequence) seeking.untrimmed_.insert(stream.origin);
+  }
   return seeking;
 }
 
@@ -38,7 +42,9 @@ absl::StatusOr<ledger::Cursor> Seeking::find(custody::Delivery& delivery) const 
   for (const auto& [origin, level] : level_) {
     const absl::StatusOr<std::optional<ledger::Position>> position = find_in(origin, delivery);
     TALLYRUN_TRY(position);
-    if (*position) cursor.positions[origin] = **position;
+    // A consumer that is rewound to this cursor goes back only in the streams that it names.
+    if (*position || untrimmed_.contains(origin))
+      cursor.positions[origin] = position->value_or(ledger::Position{});
   }
   return cursor;
 }

@@ -17,6 +17,7 @@ class Seeking {
 
   ledger::WallTime time_;
   std::map<MemberId, absl::Status> level_;  // of each stream that is sought: whether the node is
+  std::set<MemberId> untrimmed_;
 };
 
 }  // namespace tallyrun::api

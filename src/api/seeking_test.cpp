@@ -36,5 +36,16 @@ TEST(Seeking, NamesNoEndAtANodeThatHasFallenBehind) {
   EXPECT_EQ(*first_since(35), 4);
 }
 
+TEST(Seeking, NamesTheBeginningOfAStreamUnlessThatIsTrimmed) {
+  engine::TestNetwork network{4};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(1, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(0, 1, 2));
+  const ledger::Cursor cursor = Seeking::of({}, network[0], network.now)->find(network[0].delivery()).value();
+  EXPECT_FALSE(cursor.positions.contains(member_at(1)));
+  EXPECT_TRUE(cursor.positions.contains(member_at(2)));
+}
+
 }  // namespace
 }  // namespace tallyrun::api

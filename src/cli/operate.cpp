@@ -1,5 +1,5 @@
 // Decisions that only an operator can take: to stop waiting for a member, or for a consumer.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -42,6 +42,16 @@ std::uint64_t batches_unread(const client::ConsumerCursor& cursor, const v1::Nod
   return unread;
 }
 
+std::vector<std::string> names_left_out(const client::ConsumerCursor& cursor, const v1::NodeStatus& status) {
+  std::vector<std::string> names;
+  for (const auto* members : {&status.members(), &status.former_members()}) {
+    for (const v1::MemberStatus& member : *members) {
+      if (cursor.left_out.contains(member_at(member.id()))) names.push_back(member.name());
+    }
+  }
+  return names;
+}
+
 absl::Status run_list(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
@@ -51,8 +61,12 @@ absl::Status run_list(const Options& options) {
   TALLYRUN_TRY(status);
   for (const auto& [name, cursor] : *consumers) {
     const std::uint64_t unread = batches_unread(cursor, *status);
-    const nlohmann::json object{{"name", name}, {"batches_unread", unread}, {"rewound", cursor.rewound}};
-    const std::string_view doubt = cursor.rewound ? "; rewound with the node's disk" : "";
+    nlohmann::json object{{"name", name}, {"batches_unread", unread}, {"rewound", cursor.rewound}};
+    std::string doubt = cursor.rewound ? "; rewound with the node's disk" : "";
+    if (const std::vector<std::string> left_out = names_left_out(cursor, *status); !left_out.empty()) {
+      object["left_out"] = left_out;
+      doubt += fmt::format("; holds all of {}, which its rewind left out", fmt::join(left_out, ", "));
+    }
     put("{}\n", options.json ? object.dump() : fmt::format("{}: {} batches unread{}", name, unread, doubt));
   }
   return absl::OkStatus();
@@ -91,7 +105,7 @@ absl::StatusOr<ledger::Cursor> cursor_at(const client::Node& node, const std::st
   TALLYRUN_TRY(cursor);
   const absl::StatusOr<v1::NodeStatus> status = node.status();
   TALLYRUN_TRY(status);
-  // A stream that has nothing older is not named.
+  // A stream that may be trimmed at that time is not named.
   for (const auto* members : {&status->members(), &status->former_members()}) {
     for (const v1::MemberStatus& member : *members) {
       const ledger::Position oldest{std::max(member.first_sequence(), ledger::kFirstSequence)};

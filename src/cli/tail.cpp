@@ -281,7 +281,11 @@ absl::Status run_tail(const Options& options) {
     const std::vector<std::uint32_t> origins{request->origins().begin(), request->origins().end()};
     const absl::StatusOr<v1::Cursor> cursor = node->seek(*since, origins);
     TALLYRUN_TRY(cursor);
-    *request->mutable_cursor() = *cursor;
+    // A stream that is wanted whole begins as --from says, should it be trimmed meanwhile.
+    for (const v1::Position& position : cursor->positions()) {
+      if (position.next_sequence() > ledger::kFirstSequence)
+        *request->mutable_cursor()->add_positions() = position;
+    }
     // The node may have learned of trims while the seek waited.
     const absl::StatusOr<v1::NodeStatus> caught_up = node->status();
     TALLYRUN_TRY(caught_up);

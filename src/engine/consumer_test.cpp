@@ -103,6 +103,26 @@ TEST_F(Consumer, ThatNamesAnUnknownMemberIsNotRefusedByANodeThatMayLackARoster) 
   EXPECT_TRUE(absl::IsInvalidArgument(network->commit(2, "ledger", at({{4, 1}}))));
 }
 
+TEST_F(Consumer, HoldsAStreamThatItsRewindLeftOutUntilACommitNamesIt) {
+  begin(3);
+  fill({1, 2});
+  commit(0, at({{1, 4}, {2, 4}}));
+  ASSERT_EQ(network->commit(0, "ledger", at({{1, 2}}), custody::Rewind::kAllowed), absl::OkStatus());
+  restart(0);
+  EXPECT_EQ(network->resume(0, "ledger").value().of(member_at(2)).next, 4);
+  for (const std::size_t node : {0, 1, 2}) EXPECT_EQ(oldest_after_a_while(node, 2), 1);
+  commit(0, at({{2, 3}}));
+  EXPECT_EQ(oldest_after_a_while(1, 2), 3);
+}
+
+TEST_F(Consumer, IsRewoundInOneStreamThoughAnotherIsTrimmed) {
+  begin(3);
+  fill({1, 2});
+  commit(0, at({{1, 1}, {2, 3}}));
+  ASSERT_EQ(oldest_after_a_while(0, 2), 3);
+  EXPECT_EQ(network->commit(0, "ledger", at({{1, 1}}), custody::Rewind::kAllowed), absl::OkStatus());
+}
+
 TEST_F(Consumer, CannotPassTheEndOfItsNodesOwnStream) {
   begin(3);
   network->save(0, 1, "read");

@@ -318,7 +318,7 @@ class Gaps(ArchiveCase):
         self.addCleanup(time.tzset)
         self.enterContext(mock.patch.dict(os.environ, TZ="EST5"))
         time.tzset()
-        self.assertEqual(self.auditor.node.seek(since), {})
+        self.assertEqual({it.next_sequence for it in self.auditor.node.seek(since).values()}, {1})
 
 
 if __name__ == "__main__":

@@ -44,6 +44,14 @@ class Consumers(unittest.TestCase):
         positions = {each.origin: each.next_sequence for each in self.node.consumers()[0].cursor.positions}
         self.assertEqual(positions[2], 1)
 
+    def test_the_list_names_the_streams_that_a_rewind_has_left_out(self):
+        self.node.commit("books", {2: tallyrun.Position(1)}, rewind=True)
+        self.assertEqual(self.position(), 4)
+        command = PROGRAM, "consumer", "list", "--config", self.member.config
+        self.assertIn("holds all of node0,", run(*command))
+        self.node.commit("books", {0: tallyrun.Position(2)})
+        self.assertNotIn("holds", run(*command))
+
     def test_the_command_sets_a_position_and_goes_back_only_when_told_to(self):
         def move(*position, expect=0):
             return run(PROGRAM, "consumer", "set", "--config", self.member.config, "books", *position, expect=expect)

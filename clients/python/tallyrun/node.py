@@ -162,6 +162,7 @@ class Node:
         If this creates the consumer, that holds back all streams, or `only_these_streams`.
         The error "out_of_range" means that the positions are stored, but lie where the network may trim already.
         A position behind the consumer's is refused, unless you ask to `rewind`. So is one beyond what the node has.
+        After a rewind, nothing is trimmed of the streams that it left out, until a commit names them.
         """
         request = delivery_pb2.CommitRequest(
             consumer=consumer, cursor=cursor_to_message(cursor), only_these_streams=only_these_streams, rewind=rewind

@@ -72,6 +72,7 @@ struct Consumer {
   bool rewound = false;
   bool only_these_streams = false;
   bool is_marked = false;
+  std::vector<MemberId> left_out;  // by a rewind, so it holds all that is left of them
 };
 
 // Running totals.

@@ -47,6 +47,7 @@ struct NamedCursor {
   bool began_ahead = false;     // that is the cause of its doubt, and no disk
   std::uint64_t mark = 0;       // of the first Caller that had one
   std::map<MemberId, ArchivedUpTo> archived;
+  std::set<MemberId> left_out;  // the streams that a rewind did not name, nor any commit since
 
   bool operator==(const NamedCursor&) const = default;
 };

@@ -69,6 +69,7 @@ TEST(Records, SurviveEncoding) {
   Memory memory = old_memory();
   memory.consumers.named["\xff"].owner = "treasury";
   memory.consumers.named["archive"].archived = {{kOrigin, {.next = 7, .height = 9}}};
+  memory.consumers.named["archive"].left_out = {kOrigin};
   memory.announcements.version = {1, 2, 3};
   memory.announcements.attested = {4, 5, 6};
   memory.announcements.roster_version = 3;

@@ -26,10 +26,22 @@ bool holds_only(const NamedCursor& consumer, const std::vector<MemberId>& origin
 
 bool is_rewound(const NamedCursor& consumer) { return !consumer.in_doubt.empty() && !consumer.began_ahead; }
 
-std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
-  if (consumer.in_doubt.contains(origin)) return ledger::kFirstSequence;
-  if (!is_in_scope(consumer, origin)) return std::nullopt;
+// Nothing if that is in doubt, or the stream is not the consumer's.
+std::optional<ledger::Sequence> position_of(const NamedCursor& consumer, MemberId origin) {
+  if (consumer.in_doubt.contains(origin) || !is_in_scope(consumer, origin)) return std::nullopt;
   return consumer.cursor.of(origin).next;
+}
+
+std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId origin) {
+  if (consumer.in_doubt.contains(origin) || consumer.left_out.contains(origin)) return ledger::kFirstSequence;
+  return position_of(consumer, origin);
+}
+
+void leave_out_all_but(NamedCursor& consumer, const ledger::Cursor& named) {
+  for (const auto& [origin, position] : consumer.cursor.positions) {
+    if (position.next > ledger::kFirstSequence && !named.positions.contains(origin))
+      consumer.left_out.insert(origin);
+  }
 }
 
 // To wait for a consumer in vain costs less than to erase what it needs. So case does not matter, and one
@@ -113,9 +125,9 @@ absl::Status Consumers::check_hold(const std::string& name, const ledger::Cursor
   const auto found = memory_.latest().named.find(name);
   if (found == memory_.latest().named.end()) return absl::OkStatus();
   for (const MemberId origin : all_streams()) {
-    const std::optional<ledger::Sequence> hold = hold_of(found->second, origin);
+    const std::optional<ledger::Sequence> hold = position_of(found->second, origin);
     const ledger::Sequence safe_from = announcements_.holds_from(origin);
-    if (!hold || *hold >= safe_from || found->second.in_doubt.contains(origin)) continue;
+    if (!hold || *hold >= safe_from) continue;
     const bool is_reported =
         *hold < context_.archive.extent(origin).begin.next_sequence || memory_.keeper().has_forked(origin);
     if (is_reported && !committed.positions.contains(origin)) continue;
@@ -157,8 +169,7 @@ bool Consumers::awaits_votes(const ledger::Cursor& cursor) const {
 absl::Status Consumers::check_move(const NamedCursor& consumer, MemberId origin,
                                    const ledger::Position& position, Rewind rewind) const {
   const ledger::Sequence next = position.next;
-  const ledger::Sequence stands_at =
-      consumer.in_doubt.contains(origin) ? ledger::kFirstSequence : consumer.cursor.of(origin).next;
+  const ledger::Sequence stands_at = hold_of(consumer, origin).value_or(ledger::kFirstSequence);
   const ledger::Sequence end = commit_point(origin);
   const auto refuse = [&](absl::StatusCode code, const std::string& why) {
     return absl::Status{code, fmt::format("position {} in the stream of {} is not stored: {}", next,
@@ -209,6 +220,7 @@ absl::Status Consumers::move(const std::string& name, NamedCursor& consumer, con
     kept = position;
     recent_.at(name).awaited.erase(origin);
     consumer.in_doubt.erase(origin);
+    consumer.left_out.erase(origin);
     recent_.at(name).committed.insert(origin);
   }
   return objection;
@@ -264,8 +276,10 @@ void Consumers::tick(Instant now) {
 void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Scope scope, Rewind rewind,
                        OnDone on_done, Instant now) {
   if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
-  const absl::Status objection = move(name, find_or_create(name, scope, now), cursor, rewind);
+  NamedCursor& consumer = find_or_create(name, scope, now);
+  const absl::Status objection = move(name, consumer, cursor, rewind);
   if (rewind == Rewind::kAllowed) {
+    leave_out_all_but(consumer, cursor);
     recent_.at(name).began_anew = last_change_;
     std::erase_if(recent_.at(name).awaited, [&](const auto& it) {
       return cursor.positions.contains(it.first) && cursor.of(it.first).next < it.second.position.next;
@@ -433,8 +447,12 @@ void Consumers::poll(bool has_started, Instant now) {
 std::vector<Consumer> Consumers::list() const {
   std::vector<Consumer> consumers;
   for (const auto& [name, consumer] : memory_.stored().named)
-    consumers.push_back({name, consumer.cursor, is_rewound(consumer), consumer.scope == Scope::kNamedStreams,
-                         consumer.mark != 0});
+    consumers.push_back({name,
+                         consumer.cursor,
+                         is_rewound(consumer),
+                         consumer.scope == Scope::kNamedStreams,
+                         consumer.mark != 0,
+                         {consumer.left_out.begin(), consumer.left_out.end()}});
   return consumers;
 }
 
@@ -557,7 +575,7 @@ ledger::Sequence Consumers::passed_in(const ConsumerMemory& memory, MemberId ori
 
 bool Consumers::is_any_before(MemberId origin, ledger::Sequence next) const {
   return std::ranges::any_of(memory_.latest().named, [&](const auto& entry) {
-    return !entry.second.in_doubt.contains(origin) && hold_of(entry.second, origin).value_or(next) < next;
+    return position_of(entry.second, origin).value_or(next) < next;
   });
 }
 

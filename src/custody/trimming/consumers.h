@@ -20,6 +20,10 @@ namespace tallyrun::custody {
 // After a disk was lost or rewound, each of a consumer's positions is in doubt until it is committed again.
 // Such a stream is held from its beginning, and is not resumed by name.
 //
+// A rewind may be to a backup, which cannot name the streams that had no batch then, or did not exist. So
+// those that it leaves out keep their positions, but are held from their beginnings too, and may still go
+// back.
+//
 // A position is stored only if its stream is committed up to there. Batches that were saved, or saved again,
 // below one that lay beyond would be skipped, and trimmed unread. The same goes for a position after an
 // orphan, so its hash is checked if the block is recent. An older one is checked when it is read from.
