@@ -1,14 +1,32 @@
-# B182: a new reader at a node that is cut off gets old batches
+# B182: a new reader at a node that is cut off got old batches
 
-**Found by** outside tests of 0.6.0. It is open.
+**Found by** outside tests of 0.6.0.
 
-**How it shows.** `tail --from new` begins at once at a node that has been cut off for half a minute, and later prints all that the others have committed meanwhile. A node that was paused does the same.
+**How it showed.** `tail --from new` began at once at a node that had been cut off for half a minute, and later printed all that the others had committed meanwhile. A node that was paused did the same.
 
 **Cause.** A node that has once caught up is sure of a stream's end without a report of the voters.
 
-**Tried, and undone (f1c3073e).** The node was sure only while in touch. Otherwise the reader waited, and the voters later said how far the stream had been committed at the time of the call. That passed the outside script.
-But a waiting reader has no cursor, and the time of its call is only in the node's memory. An outside test of the fix restarted the node, the libraries called again, and the readers missed batches in silence. That is worse than old batches. The reader was also no longer told why it waits.
+| option | |
+| --- | --- |
+| The reader waits until the node is in touch. | Built (f1c3073e), and undone. A waiting reader has no cursor, and the time of its call was only in the node's memory. After a restart the libraries called again, and missed batches in silence. |
+| The request says how long its reader has waited. | A request that lies in the socket of a paused node says too little, and the reader misses batches. If no voter remembers, there is no place to fall back on. |
+| **Place it at once, and move it on later.** | Whatever fails, the reader has a cursor that misses nothing. |
 
-**Left to try.** Let the request say how long its reader has waited already, and hold back only readers that say so. A reader at a node that is starting waits without a cursor too, so this may close a gap there as well.
+**Fix.** The node names its own ends as before. If it is out of touch, or was so or paused within a lease, it marks them as early, adds a reading of its clock, and ends the call.
+The client calls again with that cursor, the reading, and how long it had waited *when the answer came*. The difference is a moment on the node's clock that is no later than the first call, whatever was delayed.
+Once in touch, the node asks the voters how far the streams were committed then, and moves the cursor on. Another process of that member first answers with its own clock. A node of 0.6.0 ignores all this, and begins at the cursor.
 
-**Test.** `KnownIssueOfANewReader.…`, expected to fail.
+**Tests.** `AReaderAtANodeThatIsLeftBehind.…`, and `AfterAnEarlyStart` in `tests/shipping/proxy_test.py`.
+
+**Cost.** One more call and a round trip to the voters, for such a reader only. It gets nothing until its node is in touch, and is told why.
+
+## What is left
+
+None of these misses a batch.
+
+- For a lease after the cut the node counts as in touch, so a reader may get the batches of that lease.
+- A client that sends no `early` begins at the node's own ends. It would not know to call again.
+- So does a consumer that is created there, since its place is stored at once.
+- If too few voters have run since the call, nobody remembers it.
+
+`KnownIssueOfANewReader.…` shows the second, and is expected to fail.

@@ -1,8 +1,11 @@
 #include <fmt/core.h>
 
+#include <random>
+
 #include "api/consumer_name.h"
 #include "api/cuts.h"
 #include "api/dismissal.h"
+#include "api/early_start.h"
 #include "api/feed.h"
 #include "api/opening.h"
 #include "api/respond.h"
@@ -43,11 +46,21 @@ std::size_t bytes_for_strangers(const custody::Interest& interest, const ledger:
 using Begin = std::function<void(Call& call, custody::Interest interest, const ledger::Roster& roster,
                                  const std::string& waiting)>;
 
-void open(Backend& backend, Call& call, Opening opening, Begin begin) {
-  backend.ask([&backend, opening = std::move(opening), begin = std::move(begin), reply = Reply{call}](
-                  engine::Engine& engine, Instant now) mutable {
-    const Opening::OnOpen on_open = [&engine, begin, reply, now](absl::StatusOr<custody::Interest> interest) {
+void send_away_with(Call& call, const v1::SubscribeResponse& response) {
+  if (!call.open()) return;
+  call.write(serialize(response), [] {});
+  call.finish(absl::UnavailableError(response.waiting().reason()));
+}
+
+void open(Backend& backend, Call& call, Opening opening, EarlyStart early, Begin begin) {
+  backend.ask([&backend, opening = std::move(opening), early = std::move(early), begin = std::move(begin),
+               reply = Reply{call}](engine::Engine& engine, Instant now) mutable {
+    const bool has_looked = early.look(engine, now);
+    const Opening::OnOpen on_open = [&engine, early, begin, reply,
+                                     now](absl::StatusOr<custody::Interest> interest) {
       if (!interest.ok()) return reply(interest.status());
+      if (const std::optional<v1::SubscribeResponse> only = early.settle(interest->cursor, now))
+        return reply.post([only](Call& call) { send_away_with(call, *only); });
       // Or a reader that is dismissed would hear each time that its wait is over.
       const std::string waiting = stands_by(engine.state(now)) ? engine.status(now, true).custody.detail : "";
       reply.post(
@@ -55,20 +68,22 @@ void open(Backend& backend, Call& call, Opening opening, Begin begin) {
             if (call.open()) begin(call, std::move(interest), *roster, waiting);
           });
     };
-    if (opening.open(engine, on_open, now)) return;
-    const auto again = [&backend, opening = std::move(opening), begin](Call& call) {
-      if (call.open()) open(backend, call, opening, begin);
+    if (has_looked && opening.open(engine, on_open, now)) return;
+    const auto again = [&backend, opening = std::move(opening), early = std::move(early), begin](Call& call) {
+      if (call.open()) open(backend, call, opening, early, begin);
     };
     reply.post([again](Call& call) { Reply{call}.after(kBetweenLooks, again); });
   });
 }
 
-void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, Call& call,
+void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, std::uint64_t run, Call& call,
                const v1::SubscribeRequest& request) {
   const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
   if (!unpacked.ok()) return call.finish(unpacked.status());
   absl::StatusOr<Opening> opening = Opening::of(request, call.caller());
   if (!opening.ok()) return call.finish(opening.status());
+  absl::StatusOr<EarlyStart> early = EarlyStart::of(request, run);
+  if (!early.ok()) return call.finish(early.status());
 
   const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
   const Begin begin = [&backend, cursors, tables, linger, unpacked](Call& call, custody::Interest interest,
@@ -88,7 +103,7 @@ void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, Ca
     call.keep(tables.charge(bytes_for_members(interest, roster)));
     feed->start(backend.delivery(), std::move(interest), waiting);
   };
-  open(backend, call, *std::move(opening), begin);
+  open(backend, call, *std::move(opening), *std::move(early), begin);
 }
 
 void fetch(Backend& backend, Call& call, const v1::FetchRequest& request, Duration wait = kFetchWaitMax) {
@@ -237,9 +252,9 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
   add_order(router, backend, dismissal, readers);
   router.add<v1::SubscribeRequest>({service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256,
                                     kCursorBytesMax, Budget{1 << 20}, readers},
-                                   [&, cursors, tables](Call& call, const auto& request) {
+                                   [&, cursors, tables, run](Call& call, const auto& request) {
                                      dismissal.watch(call);
-                                     subscribe(backend, cursors, tables, call, request);
+                                     subscribe(backend, cursors, tables, run, call, request);
                                    });
   router.add<v1::FetchRequest>({.service = service,
                                 .method = "Fetch",
