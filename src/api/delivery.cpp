@@ -12,6 +12,7 @@
 #include "api/rewinds.h"
 #include "api/run_encoding.h"
 #include "api/services.h"
+#include "api/signs_of_life.h"
 #include "api/unpacked.h"
 #include "rpc/convert.h"
 #include "tallyrun/v1/delivery.pb.h"
@@ -128,6 +129,24 @@ void fetch(Backend& backend, Call& call, const v1::FetchRequest& request, Durati
   ReadingTurns{call, backend.readers(), backend.calls_loop().get()}.run(call, read, answer);
 }
 
+// What keeps late commits from undoing a rewind or removal. For the engine's thread.
+struct Guards {
+  Rewinds rewinds{Instant::clock::now()};
+  SignsOfLife signs_of_life;
+
+  void on_rewind(const engine::Engine& engine, const std::string& consumer, const ledger::Cursor& to,
+                 const custody::Caller& caller, bool has_fence, Instant now) {
+    rewinds.add(consumer, caller, now);
+    const custody::Status status = engine.status(now).custody;
+    std::vector<ledger::Sequence> ends(index_of(engine.roster()->next_member_id()));
+    for (const custody::StreamStatus& stream : status.streams)
+      ends.at(index_of(stream.origin)) = stream.tip.next_sequence;
+    // A proxy may give one connection to several clients, and one that has a fence needs no such trust.
+    signs_of_life.on_rewind(consumer, to, ends, has_fence ? std::nullopt : std::optional{caller.connected_at},
+                            now);
+  }
+};
+
 void refuse_as_stale(Call& call) {
   call.retire_connection();
   call.finish(absl::UnavailableError(
@@ -157,7 +176,7 @@ absl::Status check_may_mark(const engine::Engine& engine, const std::string& nam
   return absl::OkStatus();
 }
 
-void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewinds>& rewinds, Call& call,
+void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Guards>& guards, Call& call,
             const v1::CommitRequest& request) {
   const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
   if (!unpacked.ok()) return call.finish(unpacked.status());
@@ -174,7 +193,7 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
     if (request.heights().contains(index_of(origin)))
       caller.heights[origin] = request.heights().at(index_of(origin));
   }
-  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, rewinds, unpacked,
+  backend.ask([consumer = request.consumer(), cursor = *std::move(cursor), scope, rewind, guards, unpacked,
                fence, caller, is_cut = request.has_cut(),
                reply = Reply{call}](engine::Engine& engine, Instant now) mutable {
     // A cut is also a position in the streams that had no batch then, or did not exist.
@@ -182,14 +201,20 @@ void commit(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewin
       for (const ledger::Member* member : engine.roster()->everybody())
         cursor.positions.try_emplace(member->id);
     }
-    rewinds->add_all(engine.consumers_taken_over_at());
-    if (fence && fence != rewinds->fence(consumer)) return reply(ask_for(rewinds->fence(consumer)));
-    if (!fence && rewinds->may_precede_one(consumer, caller)) return reply.post(refuse_as_stale);
+    Rewinds& rewinds = guards->rewinds;
+    rewinds.add_all(engine.consumers_taken_over_at());
+    if (fence && fence != rewinds.fence(consumer)) return reply(ask_for(rewinds.fence(consumer)));
+    if (!fence && rewinds.may_precede_one(consumer, caller)) return reply.post(refuse_as_stale);
+    if (!fence) {
+      const absl::Status lives = guards->signs_of_life.check(consumer, cursor, caller.connected_at, now);
+      if (!lives.ok()) return reply(lives);
+    }
     if (caller.mark != 0) {
       if (const absl::Status may = check_may_mark(engine, consumer, cursor); !may.ok()) return reply(may);
     }
     const auto act = [&] {
-      if (rewind == custody::Rewind::kAllowed) rewinds->add(consumer, caller, now);
+      if (rewind == custody::Rewind::kAllowed)
+        guards->on_rewind(engine, consumer, cursor, caller, fence.has_value(), now);
       engine.commit(consumer, cursor, reply, now, scope, rewind);
     };
     if (const absl::Status allowed = engine.act_as(caller, consumer, act, now); !allowed.ok()) reply(allowed);
@@ -206,20 +231,20 @@ absl::Status check_cut_digest(const engine::Engine& engine, const v1::CommitRequ
   return absl::FailedPreconditionError(fmt::format("cut {} comes from another history", request.cut()));
 }
 
-void commit_cut(Backend& backend, const Budget& cursors, const std::shared_ptr<Rewinds>& rewinds, Call& call,
+void commit_cut(Backend& backend, const Budget& cursors, const std::shared_ptr<Guards>& guards, Call& call,
                 const v1::CommitRequest& request) {
   if (request.has_cursor() || request.only_these_streams())
     return call.finish(
         absl::InvalidArgumentError("a cut is of all streams, and takes the place of a cursor"));
-  asio::post(backend.readers(), [&backend, cursors, rewinds, request = request, slot = call.slot(),
+  asio::post(backend.readers(), [&backend, cursors, guards, request = request, slot = call.slot(),
                                  reply = Reply{call}]() mutable {
     const absl::StatusOr<ledger::Cursor> cursor = backend.engine().cursor_after_cut(request.cut());
     if (!cursor.ok()) return reply(for_client(cursor.status()));
     if (const absl::Status same = check_cut_digest(backend.engine(), request); !same.ok())
       return reply(for_client(same));
     *request.mutable_cursor() = rpc::to_message(*cursor);
-    reply.post([&backend, cursors, rewinds, request](Call& call) {
-      commit(backend, cursors, rewinds, call, request);
+    reply.post([&backend, cursors, guards, request](Call& call) {
+      commit(backend, cursors, guards, call, request);
     });
   });
 }
@@ -245,7 +270,9 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
   const Budget readers{options.batches_bytes()};
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
   const Budget tables{std::max<std::size_t>(options.memory_bytes / 2, 16 << 20)};
-  const auto rewinds = std::make_shared<Rewinds>(Instant::clock::now());  // for the engine's thread
+  const auto guards = std::make_shared<Guards>();
+  std::random_device entropy;
+  const std::uint64_t run = std::uniform_int_distribution<std::uint64_t>{}(entropy);
 
   add_cuts(router, backend, readers, cursors);
   add_audit(router, backend, readers);
@@ -263,8 +290,8 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
                                 .outbox = readers},
                                [&](Call& call, const auto& request) { fetch(backend, call, request); });
   router.add<v1::CommitRequest>({service, "Commit", Role::kReader, ThreadGroup::kCalls, 64, kCursorBytesMax},
-                                [&, cursors, rewinds](Call& call, const auto& request) {
-                                  (request.has_cut() ? commit_cut : commit)(backend, cursors, rewinds, call,
+                                [&, cursors, guards](Call& call, const auto& request) {
+                                  (request.has_cut() ? commit_cut : commit)(backend, cursors, guards, call,
                                                                             request);
                                 });
   router.add<v1::ListConsumersRequest>(
@@ -275,10 +302,11 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
         });
       });
   router.add<v1::RemoveConsumerRequest>(
-      {service, "RemoveConsumer", Role::kOperator}, [&, rewinds](Call& call, const auto& request) {
-        backend.ask([consumer = request.consumer(), rewinds, caller = call.caller(), reply = Reply{call}](
+      {service, "RemoveConsumer", Role::kOperator}, [&, guards](Call& call, const auto& request) {
+        backend.ask([consumer = request.consumer(), guards, caller = call.caller(), reply = Reply{call}](
                         engine::Engine& engine, Instant now) {
-          if (check_consumer_name(consumer).ok()) rewinds->add(consumer, caller, now);
+          if (check_consumer_name(consumer).ok())
+            guards->on_rewind(engine, consumer, {}, caller, /*has_fence=*/false, now);
           engine.remove_consumer(consumer, reply, now);
         });
       });

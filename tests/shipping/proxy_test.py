@@ -166,13 +166,13 @@ class BehindASlowProxy(unittest.TestCase):
         commit(proxy.address)
         self.member.node.commit("books", {0: tallyrun.Position(2)}, rewind=True)
         with grpc.insecure_channel(self.member.address, [("grpc.use_local_subchannel_pool", 1)]) as channel:
-            channel.unary_unary("/tallyrun.v1.Delivery/Commit")(proxy.requests[-1], timeout=PATIENCE)
+            late = channel.unary_unary("/tallyrun.v1.Delivery/Commit").future(proxy.requests[-1], timeout=PATIENCE)
+            self.assertEqual(late.code(), answer)
         self.assertEqual(self.member.node.consumers()[0].cursor.positions[0].next_sequence, 2)
 
     def test_the_commands_late_commit_does_not_undo_a_rewind(self):
         self.check_that_a_rewind_outlasts(lambda at: run(PROGRAM, "tail", "--node", at, "--consumer", "books", "-n", 3))
 
-    @unittest.expectedFailure
     def test_nor_does_one_without_a_fence(self):
         def commit(address):
             with tallyrun.Node(address) as node:
@@ -180,7 +180,7 @@ class BehindASlowProxy(unittest.TestCase):
                 node.delivery.Commit(CommitRequest(consumer="books", cursor=cursor), timeout=PATIENCE)
 
         self.member.node.commit("books", {})
-        self.check_that_a_rewind_outlasts(commit)
+        self.check_that_a_rewind_outlasts(commit, grpc.StatusCode.UNAVAILABLE)
 
     def test_nor_does_pythons(self):
         def commit(address):
