@@ -7,8 +7,10 @@ import subprocess
 import threading
 import unittest
 
+import grpc
 import tallyrun
 from network import PATIENCE, PROGRAM, eventually, run, scratch, start
+from tallyrun.v1.delivery_pb2 import SubscribeRequest
 from two_sites import lay_out_two_sites
 
 
@@ -48,6 +50,15 @@ def end_of_cut(node):
 def has_archived(member, end):
     with contextlib.suppress(tallyrun.Error):
         return any(it.next_sequence == end for each in member.node.consumers() for it in each.cursor.positions)
+
+
+class AStandby(unittest.TestCase):
+    def test_gives_no_batch_before_it_commits(self):
+        _, second, *_ = lay_out_two_sites(self)
+        second.start()
+        eventually(lambda: second.node.status().state == "standby", "a standby")
+        with self.assertRaisesRegex(grpc.RpcError, "only the node that is in service"):
+            next(second.node.delivery.Subscribe(SubscribeRequest(mode="MODE_TENTATIVE"), timeout=PATIENCE))
 
 
 class AfterAFailover(unittest.TestCase):
