@@ -8,6 +8,7 @@
 #include "cli/put.h"
 #include "cli/since.h"
 #include "cli/target.h"
+#include "custody/trimming/consumer_names.h"
 #include "rpc/convert.h"
 
 namespace tallyrun::cli {
@@ -150,6 +151,13 @@ absl::Status set_position(const client::Node& node, const Options& options,
   return (node.*send)(options.consumer, *cursor, options.only_these_streams);
 }
 
+// After a lost disk, the node may know it only by a short form of its name.
+const client::ConsumerCursor* find_consumer(const std::map<std::string, client::ConsumerCursor>& consumers,
+                                            const std::string& name) {
+  const auto found = consumers.find(consumers.contains(name) ? name : custody::alias_of(name));
+  return found != consumers.end() ? &found->second : nullptr;
+}
+
 absl::Status run_set(const Options& options) {
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
@@ -158,7 +166,7 @@ absl::Status run_set(const Options& options) {
   const bool can_do_without = client::is_passing(before.status()) && !options.since;
   if (!before.ok() && !can_do_without) return options.target.explain(before.status());
   const client::ConsumerCursor unknown, *existing = &unknown;
-  if (before.ok()) existing = before->contains(options.consumer) ? &before->at(options.consumer) : nullptr;
+  if (before.ok()) existing = find_consumer(*before, options.consumer);
   const absl::Status outcome = set_position(*node, options, existing);
   if (outcome.ok() || existing != nullptr) return options.target.explain(outcome);
   if (const auto after = node->consumers(); after.ok() && after->contains(options.consumer)) {

@@ -2,7 +2,9 @@
 
 import json
 import shutil
+import subprocess
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import tallyrun
@@ -80,6 +82,23 @@ class Consumers(unittest.TestCase):
         run(*command, "--since", "2020-01-01", "--rewind")
         (audit,) = [it for it in self.node.consumers() if it.name == "audit"]
         self.assertEqual([(it.origin, it.next_sequence) for it in audit.cursor.positions], [(0, 1)])
+
+    def test_not_even_if_a_lost_disk_has_left_only_a_short_form_of_its_name(self):
+        def create(name):
+            cursor = {"positions": [{"next_sequence": 3}]}
+            request = delivery_pb2.CommitRequest(consumer=name, cursor=cursor, only_these_streams=True)
+            eventually(lambda: not self.old_ledger.Commit.future(request, timeout=PATIENCE).exception(), "a consumer")
+
+        names = [f"{index:02}".ljust(64, "x") for index in range(16)]
+        list(self.enterContext(ThreadPoolExecutor(len(names))).map(create, names))
+        self.member.stop()
+        shutil.rmtree(self.member.home / "data")
+        start([self.member])
+        name = min(set(names) - {it.name for it in self.node.consumers()})
+        command = PROGRAM, "consumer", "set", "--config", self.member.config, name, "--since", "2020-01-01"
+        eventually(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the consumer to be set")
+        (moved,) = [it for it in self.node.consumers() if it.name == name]
+        self.assertEqual([it.origin for it in moved.cursor.positions], [0])
 
     def test_nor_a_removal(self):
         run(PROGRAM, "consumer", "remove", "--config", self.member.config, "books")
