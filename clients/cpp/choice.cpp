@@ -78,8 +78,10 @@ absl::StatusOr<std::size_t> Choice::chosen() const {
 Choice::Fitness Choice::fitness_of(const v1::NodeStatus& status) {
   if (status.ready()) return Fitness::kReady;
   if (status.state() == "standby" || status.state() == "replaced") return Fitness::kStandingBy;
-  return std::ranges::count(kOutOfTouchStates, status.state()) > 0 ? Fitness::kOutOfTouch
-                                                                   : Fitness::kRefusing;
+  // A state such as `disk_full` does not say that the node is cut off as well.
+  const bool is_out_of_touch = std::ranges::count(kOutOfTouchStates, status.state()) > 0 ||
+                               std::ranges::count(status.not_committing(), status.member()) > 0;
+  return is_out_of_touch ? Fitness::kOutOfTouch : Fitness::kRefusing;
 }
 
 Choice::Fitness Choice::fitness_of_chosen(Instant now) const {

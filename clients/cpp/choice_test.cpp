@@ -41,6 +41,15 @@ TEST_F(ChoiceOfTwo, LeavesANodeThatIsCutOffOnceTheOtherIsInService) {
   EXPECT_EQ(*choice_.chosen(), 1);
 }
 
+TEST_F(ChoiceOfTwo, LeavesAFullNodeThatIsCutOffForAnotherThatIsFull) {
+  begin_at_the_first();
+  v1::NodeStatus cut_off = saying("disk_full");
+  cut_off.add_not_committing(0);
+  choice_.on_answer(0, cut_off, now_ += 1s);
+  choice_.on_answer(1, saying("disk_full"), now_);
+  EXPECT_EQ(*choice_.chosen(), 1);
+}
+
 TEST_F(ChoiceOfTwo, LeavesASlowNodeOnlyForOneThatIsReady) {
   begin_at_the_first();
   for (const char* state : {"standby", "starting", "disk_full"}) {

@@ -29,6 +29,13 @@ class ChoiceOfTwo(unittest.TestCase):
             choice.on_answer(1, saying(state), now)
             self.assertEqual(choice.chosen, chosen, state)
 
+    def test_leaves_a_full_node_that_is_cut_off_for_another_that_is_full(self):
+        choice, cut_off = begun_at_the_first(), saying("disk_full")
+        cut_off.not_committing.append(0)
+        choice.on_answer(0, cut_off, 1)
+        choice.on_answer(1, saying("disk_full"), 1)
+        self.assertEqual(choice.chosen, 1)
+
     def test_leaves_a_slow_node_only_for_one_that_is_ready(self):
         choice = begun_at_the_first()
         for now, (state, chosen) in enumerate([("standby", 0), ("starting", 0), ("disk_full", 0), ("serving", 1)], 5):

@@ -47,7 +47,9 @@ def _fitness_of(status: NodeStatus) -> _Fitness:
         return _Fitness.READY
     if status.state in ("standby", "replaced"):
         return _Fitness.STANDING_BY
-    return _Fitness.OUT_OF_TOUCH if status.state in _OUT_OF_TOUCH_STATES else _Fitness.REFUSING
+    # A state such as "disk_full" does not say that the node is cut off as well.
+    is_out_of_touch = status.state in _OUT_OF_TOUCH_STATES or status.member in status.not_committing
+    return _Fitness.OUT_OF_TOUCH if is_out_of_touch else _Fitness.REFUSING
 
 
 class Choice:
