@@ -611,6 +611,13 @@ readers = ["api"]"""
             time.sleep(2)  # for a watcher of files to notice
             member.stop(signal.SIGTERM)
 
+    def test_one_pipe_gives_the_tls_key_for_several_addresses(self):
+        key, certificate = (folder := scratch(self)) / "key", folder / "certificate"
+        run("openssl", *"req -x509 -newkey rsa:2048 -nodes -subj /CN=api -keyout".split(), key, "-out", certificate)
+        files = f"tls_ca='{certificate}', tls_certificate='{certificate}', tls_key='/dev/stdin'"
+        program = f"import tallyrun; tallyrun.Node(['127.0.0.1:1', '127.0.0.1:2'], {files})"
+        run(sys.executable, "-c", program, input=key.read_text())
+
     def test_readers_use_renewed_certificates(self):
         (member,) = lay_out(self, 1)
         key, certificate = member.home / "api.key", member.home / "api.crt"

@@ -33,11 +33,15 @@ _CHANNEL_OPTIONS = [
 ]
 
 
-def _open(address: str, tls_files: list[Any]) -> grpc.Channel:
-    if not tls_files:
+def read_pipes(tls_files: list[Any]) -> dict[str, bytes]:
+    """They can be read only once, however many connections need them."""
+    return {os.path.abspath(file): Path(file).read_bytes() for file in tls_files if not os.path.isfile(file)}
+
+
+def _open(address: str, tls_texts: list[bytes]) -> grpc.Channel:
+    if not tls_texts:
         return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-    credentials = grpc.ssl_channel_credentials(*(Path(file).read_bytes() for file in tls_files))
-    return grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(*tls_texts), _CHANNEL_OPTIONS)
 
 
 class _Use:
@@ -65,13 +69,13 @@ class Channel:
 
 
 class Connection:
-    def __init__(self, address: str, tls_files: list[Any], tether: Optional[Tether] = None) -> None:
+    def __init__(self, address: str, tls_files: list[Any], piped: dict[str, bytes], tether: Optional[Tether]) -> None:
         """The files are the authority, the key and the certificate, or none."""
-        self._tether = tether
+        self._piped, self._tether = piped, tether
         self._address, self._tls_files = address, [os.path.abspath(file) for file in tls_files]
         self._versions = self._versions_of_files()
         self._uses: dict[grpc.Channel, weakref.ref[_Use]] = {}
-        self._connect(tls_files)
+        self._connect()
         self._is_closed = False
         own(self)
 
@@ -82,7 +86,7 @@ class Connection:
                 authority, key, certificate = self._tls_files
                 ssl.create_default_context(cafile=authority).load_cert_chain(certificate, key, password="")
                 self._versions = versions
-                self._connect(self._tls_files)
+                self._connect()
         for channel, use in list(self._uses.items()):
             if use() is None and self._uses.pop(channel, False):
                 channel.close()
@@ -94,8 +98,8 @@ class Connection:
             for channel in list(self._uses):
                 channel.close()
 
-    def _connect(self, tls_files: list[Any]) -> None:
-        channel = _open(self._address, tls_files)
+    def _connect(self) -> None:
+        channel = _open(self._address, [self._piped.get(file) or Path(file).read_bytes() for file in self._tls_files])
         self._uses[channel] = weakref.ref(use := _Use(channel, self._tether))
         self._channel = Channel(use)
 

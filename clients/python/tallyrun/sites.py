@@ -8,7 +8,7 @@ from typing import Any
 import grpc
 
 from .choice import SECONDS_BETWEEN_QUESTIONS, Choice
-from .connection import Channel, Connection
+from .connection import Channel, Connection, read_pipes
 from .errors import Error, reason_of
 from .process import check_own
 from .tether import Tether
@@ -24,9 +24,9 @@ class Sites:
 
     def __init__(self, addresses: list[str], tls_files: list[Any]) -> None:
         self.has_choice = len(addresses) > 1
-        tethers = [Tether() for _ in addresses]
+        tethers, piped = [Tether() for _ in addresses], read_pipes(tls_files)
         self._connections = [
-            Connection(address, tls_files, tether if self.has_choice else None)
+            Connection(address, tls_files, piped, tether if self.has_choice else None)
             for address, tether in zip(addresses, tethers)
         ]
         self._lookout = _Lookout(self._connections, tethers, Choice(addresses))

@@ -1,4 +1,4 @@
-# A tentative reader read a standby's void batches
+# B244: a tentative reader read a standby's void batches
 
 **Found by** outside tests of 0.7.0, before its release.
 

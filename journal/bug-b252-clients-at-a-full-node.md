@@ -1,4 +1,4 @@
-# Clients stayed at a full node that was cut off
+# B252: clients stayed at a full node that was cut off
 
 **Found by** outside tests of 0.7.0, before its release.
 
