@@ -30,7 +30,7 @@ So `CutReply` has a new field, `lacks_page`, and cuts are no longer owed once ev
 **Cost.** With the order, each start asks every voter one more question. An earlier `tallyrun status --wait` does not wait for cuts, though `/readyz` does.
 
 **What is left.** A running node checks one page a second, after its start and then hourly, and fetches a damaged one again. As with blocks, it is healthy until it has found the damage. A copy that has committed another history than the stream's, beyond the fault bound, raises an alarm and is not owed.
-B230 also had a `Seek` that answered too early. The stream now counts as moving while it is fetched, but we did not reproduce that answer.
+B230 also had a `Seek` that answered too early. The stream now counts as moving while it is fetched. In simulated time, a wiped node that got one datagram of it a second gave no early answer in a minute. One that got none did after 17 s, when it had told readers `INCOMPLETE`: as for any stream that nobody supplies, `Seek` then names the end of its copy.
 
 ## A newcomer beside two committed histories
 

@@ -30,3 +30,6 @@ None of these misses a batch.
 - If too few voters have run since the call, nobody remembers it.
 
 `KnownIssueOfANewReader.…` shows the second, and is expected to fail.
+
+A reader has no cursor until some node has answered it. So if its node is down, or stops again while it is starting, "new" counts from the call that is answered, and the reader misses what came before. That was so before, and was only read.
+The same exchange could move such a reader *back*, if its client said that it had called in vain. That is left to try.

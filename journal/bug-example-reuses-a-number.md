@@ -24,3 +24,14 @@ While the orphan's holder is away, the node cannot tell whether that number is t
 | wait until every member is heard | Right, as under 0.2.0. | After any reboot, one absent member stops every producer that keeps its own count. No single member may be needed. |
 
 Today's answer is the only one that harms no program which follows the present documents. With different payloads it also loses nothing, since the orphan is set aside with an alarm.
+
+## Why it is not refused either (B176)
+
+Outside tests of 0.6.0 asked that the node refuse such a client, and say why. These were weighed, and not built.
+
+| refuse | it also stops |
+| --- | --- |
+| `Describe` without `begins_turn`, after a lost disk | the Node.js example of 0.6.0, which counts from the right field |
+| a number just above `producer_sequence_last`, after such a `Describe` | the second program above, written to the documents of 0.6.0, even when it sends an orphan again |
+
+Nor does the node know when to stop refusing: no member says that it has no orphans. That would take a new message, and one absent member would still keep the second program waiting.
