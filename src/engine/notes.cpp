@@ -108,7 +108,7 @@ Bytes Notes::write(MemberId peer) {
                      service_.failover().has_stranded_batches(peer, polled_at_);
   note.allowance = parts_.allowances.given_to(peer);
   note.awaits_floor = parts_.floor_taker.awaits_proof();
-  note.passed = parts_.absences.passed();
+  note.passed = parts_.absences.passed_in(peer);
   note.restarts = service_.failover().restarts();
   note.has_standby = service_.failover().has_standby(peer, polled_at_);
   return encode(note);

@@ -38,12 +38,10 @@ Absences::Absences(const Context& context, const LastNotes& notes, const Floors&
 
 void Absences::tick(bool is_current, Instant now) {
   has_caught_up_ |= is_current;
-  passed_.clear();
   if (!context_.is_voter(context_.self)) return;
   measure_ends();
   follow_peers(now);
   if (roster_version_ != context_.roster->version) follow_roster();
-  if (context_.roster->has_longest_lag()) find_passed();
   if (!sampled_at_) sampled_at_ = now, earlier_ = latest_ = ends_;
   if (now - *sampled_at_ < context_.periods.lease()) return;
   sampled_at_ = now;
@@ -90,18 +88,18 @@ void Absences::follow_roster() {
   }
 }
 
-void Absences::find_passed() {
+std::vector<MemberId> Absences::passed_in(MemberId origin) const {
+  std::vector<MemberId> passed;
+  if (!context_.roster->has_longest_lag() || roster_version_ != context_.roster->version) return passed;
   for (const Absence& absence : record_.absences) {
-    const auto is_passed_in = [&](const auto& entry) {
-      return context_.roster->find(entry.first) != nullptr &&
-             floors_.voted(entry.first).tip.height > entry.second.heard_at;
-    };
-    if (std::ranges::none_of(absence.spans, is_passed_in)) continue;
+    const auto span = absence.spans.find(origin);
+    if (span == absence.spans.end() || floors_.voted(origin).tip.height <= span->second.heard_at) continue;
     for (const MemberId id : absence.silent) {
-      if (context_.is_peer(id) && !context_.roster->find(id)->suspended && passed_.size() < kPassedNamedMax)
-        passed_.push_back(id);
+      if (context_.is_peer(id) && !context_.roster->find(id)->suspended && passed.size() < kPassedNamedMax)
+        passed.push_back(id);
     }
   }
+  return passed;
 }
 
 // A member waits a lease for the answers, once it has the roster and the floors.

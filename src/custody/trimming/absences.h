@@ -12,7 +12,7 @@ namespace tallyrun::custody {
 // about them, who may have trimmed them by then. So a voter keeps the hashes of the blocks around there.
 //
 // A floor above a member's watermark may be that of its lost disk, or older than the member. But only the
-// longest lag lets one pass blocks that came during its silence, in whichever stream.
+// longest lag lets one pass blocks that came during its silence.
 class Absences {
  public:
   using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
@@ -25,8 +25,8 @@ class Absences {
   [[nodiscard]] bool lets_go(MemberId origin, std::uint64_t height);
   // Of a block that this node has seen commit, and has trimmed.
   std::optional<ledger::Digest> hash_of(MemberId origin, std::uint64_t height) const;
-  // The first few that are still silent, and past the longest lag.
-  const std::vector<MemberId>& passed() const { return passed_; }
+  // The first few that are still silent, and past the longest lag in that stream.
+  std::vector<MemberId> passed_in(MemberId origin) const;
 
  private:
   using Absence = AbsencesRecord::Absence;
@@ -43,7 +43,6 @@ class Absences {
   void measure_ends();
   void follow_peers(Instant now);
   void follow_roster();
-  void find_passed();
   void note_returns(Instant now);
   // `has_waited`: a member that was never heard in this run has had the time.
   void note_departures(bool has_waited);
@@ -57,7 +56,6 @@ class Absences {
   const CommitPoint commit_point_;
   AbsencesRecord record_;
   MemberMap<Peer> peers_;
-  std::vector<MemberId> passed_;
   std::uint64_t roster_version_ = 0;
   Heights ends_;              // at the last tick
   Heights earlier_, latest_;  // a lease apart

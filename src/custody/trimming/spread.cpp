@@ -73,7 +73,7 @@ void Spread::on_note(MemberId peer, const Note& note, bool settled, Instant now)
   mark ? credit(peer, note, mark == note.held.mark, now) : look_up(peer, note);
 }
 
-// This node may have started since, or have saved nothing. It takes a quorum, since a voter that was down may
+// This node may have started since. It takes a quorum, since a voter that was down may
 // have missed a member's return.
 void Spread::count_passed(Instant now) {
   const auto is_heard = [&](MemberId peer) {
