@@ -1,5 +1,7 @@
-// Beyond the bound, the voters' floors can outlive the history that they name.
+// The voters' floors can outlive the member that they name or, beyond the bound, the history.
+#include "custody/keeping/records.h"
 #include "engine/test_lists.h"
+#include "store/records.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -42,6 +44,39 @@ TEST(FloorsOfALostHistory, DoNotPassToTheBlocksThatTakeTheirHeights) {
     EXPECT_FALSE(has_counted(member)) << member;
   }
   EXPECT_EQ(network.commit(1, "ledger", {{{member_at(0), {1}}}}), absl::OkStatus());
+}
+
+// Twice it has signed a floor that nobody else has, in a stream that then left the roster, and has restarted.
+TEST(AVotersFloors, AreStillStoredThoughItNeverGetsBackToSomeOfThem) {
+  TestNetwork network{4};
+  network.start_all();
+  network.turn_liar(3);
+  ledger::FloorList list;
+  network.node(3).on_liar_polled = [&](const multicast::Actions& actions) {
+    for (const auto& [peer, text] : actions.messages) {
+      const custody::Message message = custody::parse_message(text).value();
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      if (request == nullptr || request->subject.kind != custody::Subject::Kind::kFloors) continue;
+      const Bytes document = encode(list);
+      network.node(3).liar->send_message(
+          peer,
+          encode(custody::Fragment{request->subject, list.version.counter, document.size(), 0, document}));
+    }
+  };
+  network.tell(3, 1, {.floors = kUnheardOf});
+  for (const std::uint64_t round : {1, 2, 3}) {
+    list = {member_at(3), 1, {0, 1, round}, std::vector<ledger::VoterFloor>(8)};
+    list.streams[0].tip.height = round;
+    list.streams[3 + round].tip.height = 1;
+    list.signature = test_key(3).sign(list.digest(network.roster->network));
+    network.run(5s);
+  }
+  network.kill(1);
+  store::Records records{network.node(1).disk, "replicas"};
+  std::vector<std::string> warnings;
+  ASSERT_EQ(records.load(store::Access::kRead, warnings), absl::OkStatus());
+  const auto stored = custody::parse_record<custody::ListsRecord>(records.get("lists-0").value());
+  EXPECT_EQ(std::ranges::count(stored.value().floors, encode(list)), 1);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ using std::chrono::microseconds;
 // Two clocks drift apart by at most one part in this many: twice the most that NTP slews one by.
 constexpr int kDriftDivisor = 1000;
 constexpr Duration kDriftSpanMax = 1s;  // that one echo may correct
+constexpr Duration kSkewMax = microseconds{1 << 30};
 constexpr Duration kTimestampNoise = 500us;
 
 Tick tick_of(Instant time) {
@@ -28,7 +29,8 @@ double growth(std::uint32_t earlier, std::uint32_t later) {
 
 Duration Path::OneWay::queue(Tick sent, Tick arrived, Instant now) {
   const Tick skewed = arrived - sent;
-  if (!first_) first_ = skewed;
+  // Clocks that drift would in some months take the difference to where it changes sign.
+  if (!first_ || std::chrono::abs(between(*first_, skewed)) > kSkewMax) first_ = skewed, least_ = {};
   const Duration delay = between(*first_, skewed);
   least_.add(delay, now);
   last_ = delay;

@@ -77,6 +77,16 @@ TEST(Path, SeesNoQueueInDriftingClocksOrWrappingTicks) {
   }
 }
 
+TEST(Path, SeesNoQueueOnceTheClocksHaveDriftedByHalfTheTicksRange) {
+  for (const double drift : {-9e-4, 9e-4}) {
+    Ends ends{.drift = drift};
+    while (ends.now < Ends::kStart + 30 * 24h) {
+      const Path::News news = ends.exchange(40ms, 60ms, 5s);
+      ASSERT_LT(std::max(news.queue_inbound, news.outbound.value().queue), 100ms);
+    }
+  }
+}
+
 TEST(Path, FollowsALongerRouteWithinAMinute) {
   Ends ends;
   ends.exchange(40ms, 40ms);

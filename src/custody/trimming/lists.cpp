@@ -21,6 +21,13 @@ bool is_nowhere_lower(const ledger::FloorList& list, const ledger::FloorList& ot
   return true;
 }
 
+// A voter that restarts never gets back to a floor that it alone had signed in a former member's stream.
+bool supersedes(const ledger::FloorList& list, const ledger::FloorList& other, const ledger::Roster& roster) {
+  return !is_nowhere_lower(other, list) && std::ranges::all_of(roster.members, [&](const ledger::Member& it) {
+    return list.of(it.id).tip.height >= other.of(it.id).tip.height;
+  });
+}
+
 }  // namespace
 
 Lists::Lists(const Context& context, Outbox& outbox, Random& random, Downloads& downloads,
@@ -160,6 +167,9 @@ bool Lists::Floors::keep(const SharedFloors& list) {
 void Lists::take(const SharedFloors& list) {
   Floors& held = floors_[list->signer];
   held.last = list;
+  if (held.highest && held.rival && !is_nowhere_lower(*held.highest, *list) &&
+      supersedes(*list, *held.rival, *context_.roster))
+    held.rival.reset();
   if (!held.keep(list)) return;
   for (const store::Store store : kStores) note_change(index_of(list->signer) / kShelfMembers, store);
 }
