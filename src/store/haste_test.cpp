@@ -1,6 +1,7 @@
 // Syncs in haste: the manifest carries the blocks, or only one of its copies is synced at once.
 #include <gmock/gmock.h>
 
+#include "base/known_issue.h"
 #include "base/random.h"
 #include "store/test_streams.h"
 
@@ -100,6 +101,26 @@ TEST_P(InHaste, TheLastBlockIsMissedThoughACopyOfTheManifestIsLostToo) {
     EXPECT_EQ(archive->extent(stream.origin).end, stream.tips.back()) << trial;
   }
 }
+
+using KnownIssueOfThreeFaults = InHaste;
+
+// As above, but power fails before the second copy is synced.
+TEST_P(KnownIssueOfThreeFaults, TheLastBlockIsMissed) {
+  int unnoticed = 0;
+  for (int copy = 0; copy < 3; ++copy) {
+    begin_anew();
+    ASSERT_OK(save_in_haste());
+    archive.reset();
+    disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced);
+    lose_segments();
+    lose_manifest(copy);
+    reopen();
+    unnoticed += archive->extent(stream.origin).end != stream.tips.back() ? 1 : 0;
+  }
+  EXPECTED_TO_FAIL(EXPECT_EQ(unnoticed, 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, KnownIssueOfThreeFaults, testing::Values(Case{kSelf, 0ms}, Case{kSelf, 10ms}));
 
 // In the first start the segments can be read, but it dies. In the second they cannot.
 TEST_P(InHaste, NoStartGoesOnWithoutTheLastBlockWhileTheOnlyCopyThatTellsOfItIsAway) {
