@@ -28,6 +28,14 @@ It broke "no fork is hidden" on [one earlier build](stricter-checkers.md#a-claus
 By reading, the oracle was wrong. It forbids leaving a side that a quorum has *held*. The product leaves it once every member has said that it has not *committed* it, and has forgotten the votes. Without that, no close could end a fork whose votes were withheld.
 The product's rule did have [two gaps](bug-b172-changing-sides.md), which are mended. The clause is unchanged.
 
+## Seed 270
+
+Of four voters, one forked while another was down. Two saw its last blocks commit, and a slot named them. One of those two accepted that slot on three echoes: theirs, and that of the voter which it already knew to have forked.
+The network then grew to seven, where the word of two is not enough to commit those blocks. So five voters could follow no later term.
+
+A forked voter's echo now counts for nothing (`engine/inbox.cpp`), and the test is `OneOrder.AcceptsNoSlotOnTheEchoOfAVoterThatHasForked`. It costs this: a cut needs a quorum of echoes without that voter, as each new term already did.
+A slot that is accepted before the fork is known can still bind the others.
+
 ## What is left
 
 Beyond the bound the order can stand until the governors act.

@@ -108,7 +108,10 @@ void Inbox::route(MemberId peer, const Message& message, Instant now) {
       [&](const Holdings& holdings) { parts_.handover.on_holdings(peer, holdings); },
       [&](const RecallQuery& query) { hindsight_.on_query(peer, query, now); },
       [&](const RecallReply& reply) { hindsight_.on_reply(peer, reply, now); },
-      [&](const Echo& echo) { parts_.orderer.on_echo(peer, echo, now); },
+      [&](const Echo& echo) {
+        // A voter that has forked may echo a slot that names blocks which most will never see committed.
+        parts_.orderer.on_echo(peer, parts_.keeper.has_forked(peer) ? Echo{} : echo, now);
+      },
       [&](const CutQuery& query) { parts_.orderer.fetcher().on_query(peer, query); },
       [&](const CutReply& reply) {
         parts_.orderer.fetcher().on_reply(peer, reply, now);

@@ -274,6 +274,29 @@ TEST_F(OrderOfFive, IsReadByAMemberThatGetsAForkedStreamOnlyFromItsFloor) {
   expect_one_order({1, 3});
 }
 
+// An acceptance binds every later term, so a quorum must be able to follow it.
+TEST_F(OneOrder, AcceptsNoSlotOnTheEchoOfAVoterThatHasForked) {
+  network_.start_all();
+  network_.run(2s);
+  network_.isolate({3});
+  network_.save_at_clone(0, {3}, 9, "never committed");
+  pay({0}, 1);
+  network_.heal();
+  for (const std::size_t node : {1, 2, 3})
+    ASSERT_TRUE(network_.run_until([&] { return network_.status(node).streams.at(0).forked; }));
+  expect_one_order({1, 2});
+
+  network_.passes = [](std::size_t from, auto, ByteView datagram) {
+    return from != 3 || !carries<custody::Echo>(datagram);
+  };
+  const std::uint64_t cut = order_at(1).cut;
+  pay({1}, 1);
+  network_.run(3s);
+  EXPECT_EQ(order_at(1).cut, cut);
+  network_.passes = [](auto...) { return true; };
+  expect_one_order({1, 2});
+}
+
 // Two liars among seven let only m2 see the last batch of a forked stream committed.
 class OrderBesideAFork : public OneOrder {
  protected:
