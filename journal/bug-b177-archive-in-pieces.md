@@ -34,8 +34,11 @@ A tester of the fix found both, with plain use.
 So `FetchBlocks` gives the seal, `archive` keeps it in a file, and `verify` asks no certificate of a part that it links to a proven one. That also mends a rest beyond a longest lag, or a suspension, which missed no batch.
 It is not in the index, since 0.6.0 refuses an index with an unknown field. If the node gives no seal, `archive` says at once that the roster must be kept.
 
-**Tests.** `AnOrderToEraseEntries.…`, `AnArchiveWithALink.…`.
+An archive that began behind a stream's last batch has none to link. It takes a new note of the trim, and `verify` asks no proof of parts without batches that the note excuses. The time that it prints is then the later one.
+
+**Tests.** `AnOrderToEraseEntries.…`, `AnArchiveWithALink.…`, and `test_a_backup_that_lacks_only_trimmed_entries_needs_no_old_certificate`.
 
 ## What is left
 
 An archive that is in pieces already stays so, since the links are erased at every member. A seal links nothing if its block opens an epoch, and a node has none while its trim lags behind its floor.
+Behind a suspension the earlier part may have no certificate at all. Without a seal, no roster then lets it pass.

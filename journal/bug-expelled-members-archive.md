@@ -8,4 +8,6 @@
 
 **Fix.** While the node holds batches of its own that are neither committed nor beyond the stream's end, `archive` goes on copying. After a minute of that it finishes as before, but exits with 1.
 
+**Test.** `test_a_removed_members_archive_ends_only_once_its_stream_has` in `tests/shipping/archive_breaks_test.py`.
+
 **Cost.** A run at such a node takes a minute if the voters are out of its reach.

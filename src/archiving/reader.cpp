@@ -106,8 +106,10 @@ absl::Status Reader::read(MemberId origin, Visitor visit) const {
       flaws.push_back(fmt::format("the archive lacks batches {} to {} of {}", next, first - 1, name));
     TALLYRUN_TRY(read_part(origin, part, note_and_visit, flaws));
     next = part.end.tip.next_sequence;
-    const bool has_no_batch_to_prove = !last_with_batches && next == ledger::kFirstSequence;
-    if (has_no_batch_to_prove && &part != &parts.back()) continue;
+    const bool could_begin_later =
+        !last_with_batches && &part != &parts.back() &&
+        (next == ledger::kFirstSequence || is_beginning_excused(origin, std::next(&part)->begin.tip));
+    if (could_begin_later) continue;
     if (std::exchange(last_judged, part.end.tip) == part.end.tip) continue;
     if (const absl::Status proven = check_end(origin, part.end.tip); proven.ok()) {
       unproven.clear();

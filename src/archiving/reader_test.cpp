@@ -96,17 +96,25 @@ class AnArchiveInTwoParts : public testing::Test {
     roster.members.push_back({.id = stream.origin, .keys = {key}, .producers = {{.key = key}}});
   }
   // The second part is the stream's last block.
-  void archive_after(const store::TestStream& unproven) {
+  void archive_after(const store::TestStream& unproven, std::size_t trimmed = 0) {
     const auto configuration = quorum::Configuration::of(roster);
     quorum::Certificate cut{store::kNetwork, configuration.digest()};
     cut.streams[stream.origin] = {stream.tips.back(), stream.blocks.back().seal()};
     cut.signatures[stream.origin] = stream.key.sign(statement(configuration, cut.tips()));
     Writer writer = Writer::open(folder.path(), store::kNetwork).value();
-    ASSERT_OK(writer.skip_to(stream.origin, unproven.tips.front()));
-    ASSERT_OK(writer.append(stream.origin, unproven.blocks.front().bytes));
+    ASSERT_OK(writer.skip_to(stream.origin, unproven.tips[trimmed]));
+    ASSERT_OK(writer.append(stream.origin, unproven.blocks[trimmed].bytes));
     ASSERT_OK(writer.skip_to(stream.origin, stream.tips.end()[-2]));
     ASSERT_OK(writer.append(stream.origin, stream.blocks.back().bytes));
     ASSERT_OK(writer.certify(cut, cut.tips()));
+  }
+  void note_trim(std::uint64_t height) {
+    v1::TrimNote note;
+    note.set_height(height);
+    rpc::sign(note, store::kNetwork, stream.key);
+    Writer writer = Writer::open(folder.path(), store::kNetwork).value();
+    writer.explain(note);
+    ASSERT_OK(writer.keep_notes());
   }
   std::string verdict() const {
     return Reader::open(folder.path(), roster)
@@ -122,6 +130,15 @@ class AnArchiveInTwoParts : public testing::Test {
 TEST_F(AnArchiveInTwoParts, PassesIfTheFirstHasNoBatch) {
   for (const std::size_t batches : {0, 0, 1}) stream.grow(batches);
   archive_after(stream);
+  EXPECT_EQ(verdict(), "OK");
+}
+
+TEST_F(AnArchiveInTwoParts, ThatBeganLatePassesIfTheFirstHasNoBatchAndANoteExcusesAllBeforeTheSecond) {
+  for (const std::size_t batches : {1, 0, 0, 1}) stream.grow(batches);
+  archive_after(stream, /*trimmed=*/1);
+  note_trim(1);
+  EXPECT_THAT(verdict(), testing::HasSubstr("nothing proves that batch 1 "));
+  note_trim(3);
   EXPECT_EQ(verdict(), "OK");
 }
 

@@ -49,11 +49,12 @@ bool has_caught_up(const v1::NodeStatus& status) {
 bool is_removed(const v1::NodeStatus& status) { return status.state() == "removed"; }
 
 // The voters end a removed member's stream a little later, which commits the batches that were under way.
+// A node that has just started shows those only in its tip.
 bool may_yet_commit(const v1::NodeStatus& status) {
   return std::ranges::any_of(status.former_members(), [&](const v1::MemberStatus& it) {
     const std::uint64_t end = it.has_end_sequence() ? it.end_sequence() : UINT64_MAX;
     return it.id() == status.member() && !it.forked() &&
-           it.next_committed() < std::min(it.next_sequence(), end);
+           it.next_committed() < std::min(it.tip().next_sequence(), end);
   });
 }
 
@@ -312,6 +313,11 @@ class Archiver {
       const bool skips = !writer_.end(origin) || begin->offset > reached();
       if (fetched->has_trimmed() && !writer_.has_stream(origin)) writer_.explain(fetched->trimmed());
       if (skips) TALLYRUN_TRY(skip_to(origin, *begin, as_bytes(fetched->seal_before())));
+      // The archive has no batch of it yet, so a new note spares the earlier parts their certificates.
+      if (skips && fetched->has_trimmed() && writer_.has_stream(origin) &&
+          writer_.begin(origin).next_sequence == begin->next_sequence &&
+          begin->next_sequence > ledger::kFirstSequence)
+        writer_.explain(fetched->trimmed());
       if (!skips && fetched->blocks().empty()) {
         if (!goal || has_forked(status_, origin)) return absl::OkStatus();
         return pass_over(origin, absl::UnavailableError("the node lacks some of it"));

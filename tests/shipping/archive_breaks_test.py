@@ -2,11 +2,12 @@
 
 import shutil
 import signal
+import subprocess
 import unittest
 from datetime import datetime, timezone
 
 from archives import ArchiveCase
-from network import PATIENCE, PROGRAM, Process, eventually, run, start
+from network import PATIENCE, PROGRAM, Process, eventually, run, start, start_with_a_slow_clock
 
 
 class Breaks(ArchiveCase):
@@ -124,6 +125,31 @@ class Breaks(ArchiveCase):
         self.remove_the_auditor()
         eventually(lambda: "have not certified" not in self.archive(), "the voters' signatures")
         self.assertIn("batches 1 to 2 are intact", self.read("verify"))
+
+    def test_a_removed_members_archive_ends_only_once_its_stream_has(self):
+        expelled, *others = start_with_a_slow_clock(self, 3)
+        self.home = expelled.home.parent
+        self.at(expelled, "archive", "archive", "--once")
+        with expelled.within_its_lease():
+            for member in others:
+                member.stop()
+            self.at(expelled, "submit", "under way")
+        expelled.stop()
+        run(PROGRAM, "roster", "last-resort", "node0", cwd=self.home)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *self.home.glob("governors/*.key"), cwd=self.home)
+        (self.home / "proposal.toml").replace(self.home / "roster.toml")
+        expelled.start()
+
+        log = self.home / "archive.log"
+        command = PROGRAM, "archive", self.home / "archive", "--config", expelled.config
+        archiver = self.enterContext(subprocess.Popen(command, stderr=self.enterContext(log.open("w"))))
+        self.addCleanup(archiver.kill)
+        eventually(lambda: "may yet commit" in log.read_text() or archiver.poll() is not None, "the archive's word")
+        self.assertIn("may yet commit", log.read_text())
+        start(others)
+        eventually(lambda: expelled.node.status().former_members[0].HasField("end"), "the stream's end")
+        archiver.wait(PATIENCE)
+        self.assertNotIn("may yet commit", self.at(expelled, "archive", "archive"))
 
     def halt_at_a_lost_commit(self, is_archived, lost="lost by the quorum"):
         self.begin("1 h")

@@ -9,9 +9,11 @@ import unittest
 from datetime import datetime, timezone
 from unittest import mock
 
+import grpc
 from archives import ArchiveCase
 from network import PATIENCE, PROGRAM, eventually, run, start
-from tallyrun.v1.audit_pb2 import ArchiveIndex
+from tallyrun.v1.audit_pb2 import ArchiveIndex, FetchBlocksRequest
+from tallyrun.v1.audit_pb2_grpc import AuditStub
 
 
 class Gaps(ArchiveCase):
@@ -74,6 +76,41 @@ class Gaps(ArchiveCase):
         self.archive()
         self.assertEqual([stream.origin for stream in self.index().streams], [0, 1, 2])
         self.read("verify")
+
+    def test_a_backup_that_lacks_only_trimmed_entries_needs_no_old_certificate(self):
+        self.begin("1 h", "--ordered")
+        self.save("before")
+        self.archive()
+        shutil.copytree(self.home / "archive", self.home / "backup")
+        backed_up = self.index().streams[0].end
+        audit = AuditStub(self.enterContext(grpc.insecure_channel(self.auditor.address)))
+
+        def order_more():
+            self.at(self.other, "submit", "--wait", "all", "to be ordered")
+
+        def has_archived_entries():
+            order_more()
+            self.archive()
+            return self.index().streams[0].end.height > backed_up.height
+
+        def has_trimmed_those():
+            order_more()
+            oldest = audit.FetchBlocks(FetchBlocksRequest(or_oldest=True), PATIENCE).begin
+            return oldest.height == self.index().streams[0].end.height
+
+        self.at(self.auditor, "consumer", "set", "books", "--next", "node1=1", "--only-these-streams")  # keeps those
+        eventually(has_archived_entries, "entries")
+        self.enact("set-retention", "1 s")
+        eventually(has_trimmed_those, "their trim")
+        shutil.rmtree(self.home / "archive")
+        (self.home / "backup").rename(self.home / "archive")
+        self.archive()
+
+        index = self.index()
+        self.assertEqual([stream.origin for stream in index.streams].count(0), 2)
+        del index.certificates[1:]  # as if their keys were retired
+        self.replace_index(index)
+        self.assertIn("node0: batches 1 to 1 are intact", self.read("verify"))
 
     def test_an_archive_goes_on_past_a_gap_and_names_it(self):
         self.begin_archived("before", "1 s")
