@@ -8,7 +8,7 @@ And beside a dead member that was past the lag, the same call waited for a furth
 **Cause.** The origin's only evidence was that its floor had passed a batch which it had saved during that member's silence, in this run. A suspension makes the same evidence, and that was dropped when the suspension began, not when it ended.
 
 **Fix.** A member's silence counts from its last admission or reinstatement.
-Voters already [record](bug-b150-last-blocks.md) where all streams stood when a member fell silent. Once a floor passes a later block of a stream, they name that member in their notes to its origin. An origin believes a quorum, unless it has heard the member within a lease.
+Voters already [record](bug-b150-last-blocks.md) where all streams stood when a member fell silent. Once a floor passes a later block of a stream, they name that member in their notes to its origin. An origin believes a quorum, if it has not heard the member since its own start. Neither takes a floor for proof that the member's watermark has reached.
 
 | option | why not |
 | --- | --- |
@@ -19,6 +19,8 @@ The origin's own evidence still counts, so nothing waits longer beside voters th
 
 **Tests.** `LongestLag.KeepsTheWaitForAllForAMemberThatWasPassedOnlyWhileSuspended` and `LongestLag.EndsTheWaitForAllAlsoAtARestartedOrigin` fail without the fix. `LongestLag.KeepsTheWaitForAllAtAnOriginThatMissedAMembersReturn` guards against the first option.
 As first written, a voter with a new disk noted the ends of its empty copies, and so took any floor for proof: `LongestLag.KeepsTheWaitForAllThoughNewDisksBeginBelowTheFloor`.
+
+A test of the fix on real nodes found a wrong "all" among three, where one other voter makes a quorum: one that had been away took its own absence for the member's. Until then no watermark was looked at, and the origin believed it against its own evidence: `AVoterThatWasCutOff.…`.
 
 **Cost.** A note has one more extension, which 0.6.0 skips: a byte or two for each member that is past the lag, of 128 at most.
 

@@ -103,7 +103,6 @@ struct Parts {
 
   custody::Floors floors{context, outbox};
   custody::PeerCopies copies{context, outbox, feed, floors};
-  custody::Spread spread{context, retries, saver, floors};
   custody::Ages ages{context, keeper};
   custody::Checkpoints checkpoints{context,
                                    keeper,
@@ -112,6 +111,7 @@ struct Parts {
                                    [this](MemberId origin) { return commits.point(origin); },
                                    std::bind_front(&Parts::checkpoint_at_end, this)};
   custody::Lists lists{context, outbox, random, downloads, last_notes};
+  custody::Spread spread{context, retries, saver, floors, lists};
   custody::FloorTally floor_tally{context, agreement, lists, floors, checkpoints};
   custody::Announcements announcements{context, keeper, last_notes, lists, floors, floor_tally};
   custody::Consumers consumers{
@@ -134,7 +134,7 @@ struct Parts {
       announcements, floor_tally, lists,  checkpoints, floors, std::bind_front(&Parts::examine, this)};
   custody::Erasures erasures{context, outbox, random, keeper, floor_tally, checkpoints, copies, floors};
   custody::Pins pins{context, ages, consumers, floors, lists, checkpoints};
-  custody::Absences absences{context, last_notes, floors,
+  custody::Absences absences{context, last_notes, floors, lists,
                              [this](MemberId origin) { return commits.point(origin); }};
   custody::Trimmer trimmer{context,
                            outbox,

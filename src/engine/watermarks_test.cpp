@@ -609,6 +609,35 @@ TEST_F(KnownIssueOfAnIdleOrigin, WaitsForAMemberThatIsPastTheLagOnlyInOtherStrea
   EXPECTED_TO_FAIL(EXPECT_EQ(await_all(1), absl::StatusCode::kOk));
 }
 
+// Among three, one other voter makes a quorum with the origin.
+TEST(AVoterThatWasCutOff, DoesNotEndTheWaitForAMemberThatItHasNotHeardSince) {
+  for (const bool does_origin_restart : {false, true}) {
+    TestNetwork network{3};
+    ledger::Roster roster = *network.roster;
+    roster.retention = 2s;
+    roster.longest_lag = 72h;
+    network.found(roster);
+    network.start_all();
+    network.run(3s);
+    network.isolate({1});
+    network.run(1s);
+    network.save(0, 1, "a");
+    network.run(15s);
+    network.stop(2);
+    if (does_origin_restart) network.stop(0), network.start(0);
+    network.heal();
+    ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+    ASSERT_TRUE(network.run_until_serving(0));
+    network.run(10s);
+    std::optional<absl::Status> answer;
+    network[0].await(
+        network.save(0, 2, "b"), custody::Level::kDeliveredToAll, network.now + 3s,
+        [&](absl::Status status) { answer = std::move(status); }, network.now);
+    ASSERT_TRUE(network.run_until([&] { return answer.has_value(); }));
+    EXPECT_TRUE(absl::IsDeadlineExceeded(*answer)) << does_origin_restart;
+  }
+}
+
 TEST_F(LongestLag, KeepsTheWaitForAllAtAnOriginThatMissedAMembersReturn) {
   enact([](ledger::Roster& roster) { roster.longest_lag = 20s; });
   network.kill(kLast);

@@ -23,11 +23,12 @@ std::size_t hashes_in(const AbsencesRecord& record) {
 
 }  // namespace
 
-Absences::Absences(const Context& context, const LastNotes& notes, const Floors& floors,
+Absences::Absences(const Context& context, const LastNotes& notes, const Floors& floors, const Lists& lists,
                    CommitPoint commit_point)
     : context_{context},
       notes_{notes},
       floors_{floors},
+      lists_{lists},
       commit_point_{std::move(commit_point)},
       record_{parse_record<AbsencesRecord>(context.recall(AbsencesRecord::kName, store::Store::kReplicas))
                   .value_or(AbsencesRecord{})} {
@@ -88,14 +89,17 @@ void Absences::follow_roster() {
   }
 }
 
+// The silence may have been this voter's own. Then the floor has gone by the member's watermark.
 std::vector<MemberId> Absences::passed_in(MemberId origin) const {
   std::vector<MemberId> passed;
   if (!context_.roster->has_longest_lag() || roster_version_ != context_.roster->version) return passed;
+  const std::uint64_t floor = floors_.voted(origin).tip.height;
   for (const Absence& absence : record_.absences) {
     const auto span = absence.spans.find(origin);
-    if (span == absence.spans.end() || floors_.voted(origin).tip.height <= span->second.heard_at) continue;
+    if (span == absence.spans.end() || floor <= span->second.heard_at) continue;
     for (const MemberId id : absence.silent) {
-      if (context_.is_peer(id) && !context_.roster->find(id)->suspended && passed.size() < kPassedNamedMax)
+      if (context_.is_peer(id) && !context_.roster->find(id)->suspended &&
+          lists_.watermarks_of(id).of(origin).height < floor && passed.size() < kPassedNamedMax)
         passed.push_back(id);
     }
   }

@@ -3,6 +3,7 @@
 #include "custody/keeping/records.h"
 #include "custody/talking/note.h"
 #include "custody/trimming/floors.h"
+#include "custody/trimming/lists.h"
 
 namespace tallyrun::custody {
 
@@ -17,7 +18,8 @@ class Absences {
  public:
   using CommitPoint = std::function<ledger::Tip(MemberId origin)>;
 
-  Absences(const Context& context, const LastNotes& notes, const Floors& floors, CommitPoint commit_point);
+  Absences(const Context& context, const LastNotes& notes, const Floors& floors, const Lists& lists,
+           CommitPoint commit_point);
 
   // It notes nothing until it has been current: the floors pass the ends of a short copy without any lag.
   void tick(bool is_current, Instant now);
@@ -53,6 +55,7 @@ class Absences {
   const Context& context_;
   const LastNotes& notes_;
   const Floors& floors_;
+  const Lists& lists_;
   const CommitPoint commit_point_;
   AbsencesRecord record_;
   MemberMap<Peer> peers_;

@@ -73,8 +73,8 @@ void Spread::on_note(MemberId peer, const Note& note, bool settled, Instant now)
   mark ? credit(peer, note, mark == note.held.mark, now) : look_up(peer, note);
 }
 
-// This node may have started since. It takes a quorum, since a voter that was down may
-// have missed a member's return.
+// Only of members that this run has not heard. A voter that was away may have missed their return. So it
+// takes a quorum, and this node must itself know of no watermark that explains the floor.
 void Spread::count_passed(Instant now) {
   const auto is_heard = [&](MemberId peer) {
     return peers_.of(peer).heard_at > now - context_.periods.lease();
@@ -87,7 +87,9 @@ void Spread::count_passed(Instant now) {
   }
   std::vector<MemberId> passed;
   for (const auto& [member, count] : namings) {
-    if (count >= context_.quorum_peers && !is_heard(member)) passed.push_back(member);
+    if (count >= context_.quorum_peers && peers_.of(member).heard_at == kLongAgo &&
+        lists_.watermarks_of(member).of(context_.self).height < floors_.voted(context_.self).tip.height)
+      passed.push_back(member);
   }
   changed_ |= std::exchange(passed_, passed) != passed;
 }

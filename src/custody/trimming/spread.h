@@ -6,6 +6,7 @@
 #include "custody/talking/note.h"
 #include "custody/trimming/floors.h"
 #include "custody/trimming/given_up.h"
+#include "custody/trimming/lists.h"
 #include "custody/trimming/uptake.h"
 
 namespace tallyrun::custody {
@@ -31,8 +32,9 @@ class Spread {
     Instant next_look(Instant now) const { return has_left ? std::min(deadline, now + 250ms) : deadline; }
   };
 
-  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors)
-      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors} {}
+  Spread(const Context& context, const RetryState& retries, const Saver& saver, const Floors& floors,
+         const Lists& lists)
+      : context_{context}, retries_{retries}, saver_{saver}, floors_{floors}, lists_{lists} {}
 
   void follow_roster();
   // `settled`: on this incarnation. Until then, what the peer holds may be of another history.
@@ -93,6 +95,7 @@ class Spread {
   const RetryState& retries_;
   const Saver& saver_;
   const Floors& floors_;
+  const Lists& lists_;
   MemberMap<Peer> peers_;
   Uptake uptake_{context_};
   GivenUp given_up_{context_};
