@@ -16,9 +16,11 @@
 The client calls again with that cursor, the reading, and how long it had waited *when the answer came*. The difference is a moment on the node's clock that is no later than the first call, whatever was delayed.
 Once in touch, the node asks the voters how far the streams were committed then, and moves the cursor on. Another process of that member first answers with its own clock. A node of 0.6.0 ignores all this, and begins at the cursor.
 
+An outside test of the fix paused the node's machine, clock and all, while the node held the second call. The moment then seemed too recent, and readers missed batches. So the node now holds no call while it is away: it answers each with a new reading, and the client times the outage.
+
 **Tests.** `AReaderAtANodeThatIsLeftBehind.…`, and `AfterAnEarlyStart` in `tests/shipping/proxy_test.py`.
 
-**Cost.** One more call and a round trip to the voters, for such a reader only. It gets nothing until its node is in touch, and is told why.
+**Cost.** Such a reader calls twenty times a second, and gets nothing until its node has been in touch for a lease. It is told why.
 
 ## What is left
 
@@ -33,3 +35,5 @@ None of these misses a batch.
 
 A reader has no cursor until some node has answered it. So if its node is down, or stops again while it is starting, "new" counts from the call that is answered, and the reader misses what came before. That was so before, and was only read.
 The same exchange could move such a reader *back*, if its client said that it had called in vain. That is left to try.
+
+As at a node that is starting, the voters are asked by the node's steady clock. If that stands still in the last second or so, between the last reading and their answer, the reader can miss batches.

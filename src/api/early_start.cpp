@@ -8,13 +8,17 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr const char* kYetToAsk = "the node has yet to ask the voters which batches are new";
+constexpr std::int64_t kMillisecondsMax = milliseconds{24h * 365 * 50}.count();  // so that nothing overflows
+
+Instant reading_of(const v1::EarlyStart& early) {
+  return Instant{milliseconds{std::clamp(early.clock_ms(), -kMillisecondsMax, kMillisecondsMax)}};
+}
+
 Instant first_call_of(const v1::EarlyStart& early) {
-  constexpr std::int64_t kMillisecondsMax =
-      milliseconds{24h * 365 * 50}.count();  // so that nothing overflows
-  constexpr int kDrift = 1000;               // one part in so many, between the reader's clock and the node's
-  const milliseconds clock{std::clamp(early.clock_ms(), -kMillisecondsMax, kMillisecondsMax)};
+  constexpr int kDrift = 1000;  // one part in so many, between the reader's clock and the node's
   const milliseconds waited{std::min<std::uint64_t>(early.waited_ms(), kMillisecondsMax)};
-  return Instant{clock - waited - waited / kDrift};
+  return reading_of(early) - waited - waited / kDrift;
 }
 
 }  // namespace
@@ -29,12 +33,13 @@ absl::StatusOr<EarlyStart> EarlyStart::of(const v1::SubscribeRequest& request, s
   for (const auto& [origin, position] : cursor->positions) start.chosen_.insert(origin);
 
   const v1::EarlyStart& early = request.early();
+  start.read_at_ = reading_of(early);
   for (const std::uint32_t number : early.origins()) {
     const absl::StatusOr<MemberId> origin = rpc::to_member(number);
     TALLYRUN_TRY(origin);
     start.chosen_.erase(*origin);
     if (early.run() != run) {
-      start.doubt_ = "the node has yet to ask the voters which batches are new";
+      start.doubt_ = kYetToAsk;
     } else if (cursor->positions.contains(*origin)) {
       start.searches_[*origin] = {
           .came_at = first_call_of(early), .first_end = cursor->of(*origin), .is_placed = true};
@@ -43,10 +48,24 @@ absl::StatusOr<EarlyStart> EarlyStart::of(const v1::SubscribeRequest& request, s
   return start;
 }
 
+// This clock stands still while the machine is paused, so it must not time an outage. The reader does that,
+// and gets a new reading each time.
+absl::Status EarlyStart::check_reading(const engine::Engine& engine, Instant now) {
+  constexpr Duration kReadingLasts = 3s;
+  if (!wants_new_ && searches_.empty()) return absl::OkStatus();
+  TALLYRUN_TRY(engine.may_claim(engine::Claim::kPresent, now));
+  const bool is_asking =
+      std::exchange(has_looked_, true) && engine.may_claim(engine::Claim::kRoster, now).ok();
+  if (searches_.empty() || is_asking || now < read_at_ + kReadingLasts) return absl::OkStatus();
+  return absl::UnavailableError(kYetToAsk);
+}
+
 bool EarlyStart::look(const engine::Engine& engine, Instant now) {
-  if (const absl::Status present = engine.may_claim(engine::Claim::kPresent, now);
-      wants_new_ && !present.ok())
-    doubt_ = std::string{present.message()};
+  if (const absl::Status reading = check_reading(engine, now); !reading.ok()) {
+    doubt_ = std::string{reading.message()};
+    searches_.clear();
+    found_ = {};
+  }
   const auto roster = engine.roster();
   for (auto& [origin, search] : searches_) {
     const std::optional<ledger::Position> place = roster->find_present_or_former(origin) != nullptr

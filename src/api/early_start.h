@@ -23,7 +23,11 @@ class EarlyStart {
   std::optional<v1::SubscribeResponse> settle(ledger::Cursor& cursor, Instant now) const;
 
  private:
+  absl::Status check_reading(const engine::Engine& engine, Instant now);
+
   std::uint64_t run_ = 0;
+  Instant read_at_;  // the clock's reading that the request has brought back
+  bool has_looked_ = false;
   bool wants_new_ = false;
   std::set<MemberId> chosen_;                       // the reader has named these positions itself
   std::map<MemberId, engine::NewSearch> searches_;  // those that have yet to end

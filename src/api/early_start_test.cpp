@@ -88,6 +88,15 @@ TEST_F(AReaderAtANodeThatIsLeftBehind, NorIfTheNodeRestartsMeanwhile) {
   EXPECT_EQ(place_once_all_is_well(), kOld + 1);
 }
 
+TEST_F(AReaderAtANodeThatIsLeftBehind, NorIfTheNodesClockStandsStillMeanwhile) {
+  miss_the_old();
+  look();
+  save_the_new();
+  // So it seems to the node that it has only just answered.
+  request.mutable_early()->set_clock_ms(request.early().clock_ms() + 11'000);
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
 TEST_F(AReaderAtANodeThatIsLeftBehind, NorIfItsCallIsHeldUp) {
   miss_the_old();
   save_the_new();
