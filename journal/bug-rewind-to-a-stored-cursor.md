@@ -26,10 +26,14 @@ The node cannot tell such a cursor from the documented rewind of one stream, whi
 **Fix.** A rewind marks each stream that it leaves out. The consumer holds all that is left of it until a commit names it, and that commit may lie behind the position, as the restored ledger's will. The mark is stored with the consumer.
 `Seek` now also names the beginning of a stream that is not trimmed.
 
+At first every commit with `rewind` did that. An outside test set the flag on each commit of one stream, and most streams were never trimmed. So only a cursor that may be a backup's counts: it goes back somewhere, or stays in place and lacks only later members.
+
 **Cost.** After the rewind of one stream, a reader that commits only what has moved keeps the quiet streams' last batches until they move. `consumer list` says so. A node that goes back to 0.6.0 forgets the marks.
 
 **Tests.** `Consumer.HoldsAStreamThatItsRewindLeftOutUntilACommitNamesIt`, `Seeking.NamesTheBeginningOfAStreamUnlessThatIsTrimmed`, and `test_the_list_names_the_streams_that_a_rewind_has_left_out`.
 
 ## What is left
+
+A backup that goes back in no stream that it names is not recognised if it is also ahead of the consumer somewhere, or lacks an earlier member's stream. A subscriber's cursor names those.
 
 A reader that resumes *by name* goes on at the old position in a stream that was left out, as the rewind of one stream requires. A restored ledger subscribes from its own cursor, and `consumer set --since` names every stream.

@@ -115,6 +115,22 @@ TEST_F(Consumer, HoldsAStreamThatItsRewindLeftOutUntilACommitNamesIt) {
   EXPECT_EQ(oldest_after_a_while(1, 2), 3);
 }
 
+TEST_F(Consumer, HoldsALaterMembersStreamThoughItsRewindMovesNothing) {
+  begin(3);
+  fill({1, 2});
+  commit(0, at({{1, 4}, {2, 4}}));
+  ASSERT_EQ(network->commit(0, "ledger", at({{1, 4}}), custody::Rewind::kAllowed), absl::OkStatus());
+  EXPECT_EQ(oldest_after_a_while(1, 2), 1);
+}
+
+TEST_F(Consumer, HoldsNothingMoreIfEachRewindGoesForwardInOneStream) {
+  begin(3);
+  fill({1, 2});
+  for (const std::size_t origin : {2, 1})
+    ASSERT_EQ(network->commit(0, "ledger", at({{origin, 4}}), custody::Rewind::kAllowed), absl::OkStatus());
+  for (const std::size_t origin : {1, 2}) EXPECT_EQ(oldest_after_a_while(1, origin), 4);
+}
+
 TEST_F(Consumer, IsRewoundInOneStreamThoughAnotherIsTrimmed) {
   begin(3);
   fill({1, 2});

@@ -47,7 +47,7 @@ class Consumers(unittest.TestCase):
         self.assertEqual(positions[2], 1)
 
     def test_the_list_names_the_streams_that_a_rewind_has_left_out(self):
-        self.node.commit("books", {2: tallyrun.Position(1)}, rewind=True)
+        self.node.commit("books", {}, rewind=True)
         self.assertEqual(self.position(), 4)
         command = PROGRAM, "consumer", "list", "--config", self.member.config
         self.assertIn("holds all of node0,", run(*command))

@@ -37,11 +37,20 @@ std::optional<ledger::Sequence> hold_of(const NamedCursor& consumer, MemberId or
   return position_of(consumer, origin);
 }
 
-void leave_out_all_but(NamedCursor& consumer, const ledger::Cursor& named) {
-  for (const auto& [origin, position] : consumer.cursor.positions) {
-    if (position.next > ledger::kFirstSequence && !named.positions.contains(origin))
-      consumer.left_out.insert(origin);
+// Some ledgers allow a rewind with each commit, and name only what has moved. A backup's cursor goes back
+// somewhere, or else goes no further and lacks only later members.
+std::set<MemberId> left_out_by(const ledger::Cursor& rewind, const ledger::Cursor& stored) {
+  std::set<MemberId> unnamed;
+  for (const auto& [origin, position] : stored.positions) {
+    if (position.next > ledger::kFirstSequence && !rewind.positions.contains(origin)) unnamed.insert(origin);
   }
+  const auto goes_back = [&](const auto& it) { return it.second.next < stored.of(it.first).next; };
+  const auto stays_before_unnamed = [&](const auto& it) {
+    return it.second.next == stored.of(it.first).next && unnamed.lower_bound(it.first) == unnamed.begin();
+  };
+  const bool may_be_backup = std::ranges::any_of(rewind.positions, goes_back) ||
+                             std::ranges::all_of(rewind.positions, stays_before_unnamed);
+  return may_be_backup ? unnamed : std::set<MemberId>{};
 }
 
 // To wait for a consumer in vain costs less than to erase what it needs. So case does not matter, and one
@@ -277,9 +286,9 @@ void Consumers::commit(const std::string& name, const ledger::Cursor& cursor, Sc
                        OnDone on_done, Instant now) {
   if (const absl::Status status = check(name, cursor); !status.ok()) return on_done(status);
   NamedCursor& consumer = find_or_create(name, scope, now);
+  if (rewind == Rewind::kAllowed) consumer.left_out.merge(left_out_by(cursor, consumer.cursor));
   const absl::Status objection = move(name, consumer, cursor, rewind);
   if (rewind == Rewind::kAllowed) {
-    leave_out_all_but(consumer, cursor);
     recent_.at(name).began_anew = last_change_;
     std::erase_if(recent_.at(name).awaited, [&](const auto& it) {
       return cursor.positions.contains(it.first) && cursor.of(it.first).next < it.second.position.next;
