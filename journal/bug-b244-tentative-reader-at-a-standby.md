@@ -6,7 +6,8 @@
 
 **Cause.** A standby fetches nothing, so it never learns what has replaced the end of its copies. It gave that end to tentative readers, and checked their positions against it.
 
-**Fix.** A node that stands by, or may have been replaced, refuses tentative subscriptions as `UNAVAILABLE`. The libraries call again.
+**Fix.** A node that stands by tells a tentative reader why it must wait, and ends the call as `UNAVAILABLE`. The libraries call again.
+The first version said nothing, and also refused at a node that was only out of touch. An outside test found readers there waiting in silence for what was committed.
 
 **Cost.** A tentative reader no longer gets the committed batches that a standby holds.
 

@@ -64,6 +64,14 @@ void open(Backend& backend, Call& call, Opening opening, EarlyStart early, Begin
         return reply.post([only](Call& call) { send_away_with(call, *only); });
       // Or a reader that is dismissed would hear each time that its wait is over.
       const std::string waiting = stands_by(engine.state(now)) ? engine.status(now, true).custody.detail : "";
+      // Its copies may end in batches that the member's other node has long seen replaced.
+      if (!interest->committed && stands_by(engine.state(now))) {
+        v1::SubscribeResponse only;
+        *only.mutable_start() = rpc::to_message(interest->cursor);
+        only.mutable_waiting()->set_reason(
+            "only the node that is in service gives batches before they commit; " + waiting);
+        return reply.post([only](Call& call) { send_away_with(call, only); });
+      }
       reply.post(
           [begin, waiting, interest = *std::move(interest), roster = engine.roster()](Call& call) mutable {
             if (call.open()) begin(call, std::move(interest), *roster, waiting);

@@ -105,10 +105,6 @@ void Opening::begin(engine::Engine& engine, const OnOpen& on_open, Instant now) 
       return on_open(status);
     return on_open(absl::NotFoundError("the roster has no member " + std::to_string(index_of(origin))));
   }
-  // Its copies may end in batches that the member's other node has long seen replaced.
-  if (!interest_.committed && (stands_by(engine.state(now)) || !engine.check_not_replaced(now).ok()))
-    return on_open(
-        absl::UnavailableError("only the node that is in service gives batches before they commit"));
   const auto open_if = [&](const absl::Status& status) {
     status.ok() ? on_open(interest_) : on_open(status);
   };

@@ -57,8 +57,9 @@ class AStandby(unittest.TestCase):
         _, second, *_ = lay_out_two_sites(self)
         second.start()
         eventually(lambda: second.node.status().state == "standby", "a standby")
-        with self.assertRaisesRegex(grpc.RpcError, "only the node that is in service"):
-            next(second.node.delivery.Subscribe(SubscribeRequest(mode="MODE_TENTATIVE"), timeout=PATIENCE))
+        call = second.node.delivery.Subscribe(SubscribeRequest(mode="MODE_TENTATIVE"), timeout=PATIENCE)
+        self.assertIn("only the node that is in service", next(call).waiting.reason)
+        self.assertRaisesRegex(grpc.RpcError, "only the node that is in service", next, call)
 
 
 class AfterAFailover(unittest.TestCase):
