@@ -27,7 +27,7 @@ A tester of the fix found both, with plain use.
 
 | how | cause | fix |
 | --- | --- | --- |
-| A leaver's stream is closed with `--trim` while the archive rests. | The order to erase waits only for batches. | A node trims no block above its own archive's height, whatever the floor. |
+| A leaver's stream is closed with `--trim` while the archive rests. | The order to erase waits only for batches. | A node trims no block above its own archive's height, whatever the floor. It keeps the whole stream meanwhile, and status names it as the holder. |
 | The archive is put back from a backup. | Its later commits had let the entries after that backup go. | The two parts are linked. |
 
 **The link.** A block that has only an entry names the whole hash of the last block with batches, in its terms, and the voters check that. A node keeps the seal of the block at its floor, and the next block's hash fixes that seal.

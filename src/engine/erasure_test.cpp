@@ -82,6 +82,7 @@ TEST(AnOrderToEraseEntries, LeavesThemToAnArchiveThatHasYetToCopyThem) {
     ASSERT_EQ(status, absl::OkStatus());
   };
   ASSERT_NO_FATAL_FAILURE(archive_up_to({}));
+  ASSERT_EQ(network.commit(0, "books", {{{member_at(3), {1}}}}), absl::OkStatus());
   network.save(3, 1, "archived");
   ASSERT_TRUE(network.run_until_committed({0}, 3, {"archived"}));
   const ledger::Tip archived = copy_at(0).tip;
@@ -96,8 +97,11 @@ TEST(AnOrderToEraseEntries, LeavesThemToAnArchiveThatHasYetToCopyThem) {
   next.former_members[0].end = {.tip = end, .trimmed = true, .last_read = archived.hash};
   next.members.pop_back();
   ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  network.run(5s);
+  ASSERT_EQ(network.commit(0, "books", {{{member_at(3), {2}}}}), absl::OkStatus());
   network.run(40s);
   EXPECT_LE(copy_at(0).retained.begin, archived.offset);
+  EXPECT_THAT(copy_at(0).pinned_by, testing::ElementsAre(member_at(0)));
 
   ASSERT_NO_FATAL_FAILURE(archive_up_to(end));
   for (const std::size_t member : {0, 1, 2})

@@ -32,7 +32,8 @@ std::vector<MemberId> Pins::holders(MemberId origin, const ledger::Tip& due) con
     for (const MemberId member : std::set(named.begin(), named.end()))
       voters_naming[member] += voter == context_.self ? context_.roster->weak_quorum() : 1;
   }
-  if (consumers_.passed(origin) < due.next_sequence) voters_naming[context_.self] = SIZE_MAX;
+  if (consumers_.passed(origin) < due.next_sequence || consumers_.archived(origin) < floors_.height(origin))
+    voters_naming[context_.self] = SIZE_MAX;
   std::vector<MemberId> members;
   for (const auto& [member, count] : voters_naming) {
     if (count >= context_.roster->weak_quorum()) members.push_back(member);
