@@ -11,15 +11,18 @@ Its state does not become `disk_failed`: without a standby, that would end its s
 
 **Tests.** The `BesideADisk` tests with failed replicas, and `SecondNode.IsNotNeededForTheFirstToTellOfFailedReplicasAndGoOnSaving`.
 
-## Replicas that hang, or are crowded out
+## A fix that we undid
 
-The first fix left these two out. A node now also gives way once its replicas' upkeep has hung for two leases, or they have taken no block for two thirds of a lease and other programs have taken an eighth of their disk.
-A store that the streams themselves have filled moves nothing, since the standby would need the same room.
+We let a node give way also once its replicas' upkeep had hung for two leases, or other programs had crowded them out. On real nodes, with a frozen and with a filled disk, the standby then took over.
 
-**Tests.** `SecondNode.TakesOverFromAFirstWhoseReplicasHangButNotIfTheyAreOnlySlow` and `SecondNode.TakesOverFromAFirstWhoseReplicasOtherProgramsHaveCrowdedOut`.
+An outside test then filled the standby's disk too. The first node, which still saved, gave way and became `replaced`. The standby could not store the log, and the member was down until a person acted.
+With only its replicas full, the standby kept giving way to the replaced node, for 11 s each time. That is worse than the bug.
 
-**Cost.** A disk that stalls for two leases and then recovers now causes a failover.
+The peers count any node that they turn away as a standby, even one that is unfit or `replaced`. That costs little only while the node that gives way cannot save.
+
+**Test.** `SecondNode.ThatCouldNotSaveLeavesThePlaceToAFirstWhoseReplicasAreFull`.
 
 ## What is left
 
-After SIGUSR1 the standby still waits for a lease of silence, as the manual says. A node that was started on a disk that was already filled cannot tell who filled it, and stays.
+A replicas' disk that only hangs or is full moves nothing: `KnownIssueOfHungReplicas.…`. A standby would first have to say in its greeting that it is fit to take over.
+After SIGUSR1 the standby still waits for a lease of silence, as the manual says.

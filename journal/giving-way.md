@@ -32,5 +32,5 @@ The roofline is a lease of silence and a start, about 8 s. A hang or a full disk
 
 ## What is left
 
-- A node does not give way if it was started on a disk that was already filled. For the replicas' own disk, see [B211](bug-b211-failed-replicas.md).
+- A node does not give way if only the replicas' own disk is full or hangs ([we tried that](bug-b211-failed-replicas.md#a-fix-that-we-undid)), or if it was started on a disk that was already filled.
 - The fault simulator's second nodes neither knock nor wait for a restart. The engine's tests cover both.

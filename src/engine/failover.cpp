@@ -50,14 +50,13 @@ bool Failover::has_stranded_batches(MemberId peer, Instant now) const {
           (found->second == parts_.last_notes.of(peer).pulse.epoch && !member->other_addresses.empty()));
 }
 
-// A standby must hold the same streams. So where those have filled a disk, it would only be stuck, and not
-// even vote. The replicas' upkeep may take long under load, and so gets more time.
+// A standby must hold the same log. So where that has filled the disk, it would only be stuck, and not even
+// vote.
 bool Failover::is_disk_unfit(Instant now) const {
   const Duration patience = context_.periods.own_lease() * 2 / 3;
   return parts_.saver.failed() || parts_.disks.origin_failed() || parts_.disks.replicas_failed() ||
-         parts_.keeper.write_time(now) > patience || parts_.disks.are_replicas_stalled(now, /*leases=*/2) ||
-         (now - had_room_at_ > patience && parts_.disks.is_crowded_out()) ||
-         now - crowded_out_since_.value_or(now) > patience;
+         parts_.keeper.write_time(now) > patience ||
+         (now - had_room_at_ > patience && parts_.disks.is_crowded_out());
 }
 
 // Of so many voters that they could commit with it, and no liar can make it up.
@@ -72,8 +71,6 @@ bool Failover::is_standby_within_reach(Instant now) const {
 // It only falls silent, so the takeover is as safe as after a crash.
 void Failover::consider_giving_way(Instant now) {
   if (!parts_.saver.disk_full(now) && !parts_.disks.is_nearly_full()) had_room_at_ = now;
-  const bool is_crowded_out = parts_.disks.are_replicas_crowded_out() && parts_.replicator.is_full();
-  crowded_out_since_ = is_crowded_out ? std::optional{crowded_out_since_.value_or(now)} : std::nullopt;
   if (state_ || now < give_way_at_ || !is_disk_unfit(now) || !is_standby_within_reach(now)) return;
   aside_until_ = now + 2 * context_.periods.lease();
   give_way_at_ = aside_until_ + leases_between_tries_ * context_.periods.lease();
@@ -201,7 +198,7 @@ std::string Failover::describe_stranded() const {
 
 std::string Failover::explain() const {
   if (rival_.empty() && gave_way_)
-    return "a disk has failed, hangs or is full, so this node keeps silent for its "
+    return "a disk has failed, or the origin log's hangs or is full, so this node keeps silent for its "
            "standby to take over";
   if (rival_.empty()) {
     return fmt::format(
