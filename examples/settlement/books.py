@@ -62,16 +62,21 @@ class Books:
 
     def own_outbox(self, member: int) -> None:
         """Another member pays its lines itself. To send them would pay them again, from this member's account."""
-        is_free = "member IS NULL OR member <> %s AND NOT EXISTS (SELECT FROM outbox)"
-        self.query(f"UPDATE outbox_owner SET member = %s WHERE {is_free}", member, member)
+        self.query("DELETE FROM outbox_owner WHERE member <> %s AND NOT EXISTS (SELECT FROM outbox)", member)
+        self.query("INSERT INTO outbox_owner VALUES (%s) ON CONFLICT DO NOTHING", member)
         ((owner,),) = self.query("SELECT member FROM outbox_owner")
         if owner != member:
-            raise RuntimeError(f"the outbox has lines of member {owner}, and this is member {member}; empty it")
+            raise RuntimeError(
+                f"the outbox was member {owner}'s, and this is member {member}. Delete the lines that came with "
+                "that member's books, keep any that this bank has added, and then empty the table outbox_owner"
+            )
 
     def outbox(self, member: int) -> list[tuple[int, str, bool]]:
-        """Each line with its id, and whether a settled payment has that id."""
+        """Each unsettled line with its id, and whether another payment has that id."""
         is_used = "EXISTS (SELECT FROM payments WHERE payer = %s AND payments.id = outbox.id)"
-        return self.query(f"SELECT id, line, {is_used} FROM outbox ORDER BY id", member)
+        lines = self.query(f"SELECT id, line, {is_used} FROM outbox ORDER BY id", member)
+        # Books that began with a snapshot can have a line's payment, though no ledger here has settled it.
+        return [(number, line, used) for number, line, used in lines if not (used and self._clear(member, number))]
 
     def hash(self) -> str:
         """Another member's snapshot is true if this is what most members have claimed for its cut."""
@@ -99,21 +104,29 @@ class Books:
         entry = parse(batch.payload)
         if isinstance(entry, Claim):
             self.query("INSERT INTO claims VALUES (%s, %s, %s) ON CONFLICT DO NOTHING", batch.origin, *entry[1:])
-        elif not entry or not self._pay(batch.origin, *entry):
-            return
-        if batch.origin == member:
-            # The id alone might be that of another line, which is still to be paid.
-            for (line,) in self.query("SELECT line FROM outbox WHERE id = %s", entry.id):
-                if payload_of(entry.id, line) == batch.payload:
-                    self.query("DELETE FROM outbox WHERE id = %s", entry.id)
+        elif entry:
+            self._pay(batch.origin, *entry)
+        if entry and batch.origin == member:
+            self._clear(member, entry.id)
 
-    def _pay(self, payer: int, number: int, payee: int, amount: int) -> bool:
-        """Returns whether the payment is new."""
+    def _clear(self, member: int, number: int) -> bool:
+        """Deletes a line if the books have that very entry, and not only its id. Returns whether it is gone."""
+        for (line,) in self.query("SELECT line FROM outbox WHERE id = %s", number):
+            if not self._has(member, parse(payload_of(number, line))):
+                return False
+            self.query("DELETE FROM outbox WHERE id = %s", number)
+        return True
+
+    def _has(self, member: int, entry: Optional[Payment | Claim]) -> bool:
+        if isinstance(entry, Claim):
+            return bool(self.query("SELECT 1 FROM claims WHERE member = %s AND cut = %s", member, entry.cut))
+        same = "SELECT 1 FROM payments WHERE payer = %s AND id = %s AND payee = %s AND amount = %s"
+        return entry is not None and bool(self.query(same, member, *entry))
+
+    def _pay(self, payer: int, number: int, payee: int, amount: int) -> None:
         balances = dict(self.query("SELECT * FROM balances WHERE member IN (%s, %s)", payer, payee))
         is_refused = payee not in balances or balances.get(payer, -1) < amount
         note = "INSERT INTO payments VALUES (%s, %s, %s, %s, %s) ON CONFLICT DO NOTHING RETURNING 1"
-        is_new = bool(self.query(note, payer, number, payee, amount, is_refused))
-        if is_new and not is_refused:
+        if self.query(note, payer, number, payee, amount, is_refused) and not is_refused:
             for account, change in (payer, -amount), (payee, amount):
                 self.query("UPDATE balances SET amount = amount + %s WHERE member = %s", change, account)
-        return is_new

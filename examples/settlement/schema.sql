@@ -15,7 +15,7 @@ CREATE TABLE claims (member integer, cut bigint, hash text NOT NULL, PRIMARY KEY
 CREATE VIEW disputes AS SELECT member, cut FROM claims JOIN hashes USING (cut) WHERE claims.hash <> hashes.hash;
 
 -- The bank adds a line here, in the transaction that calls for the payment: 'pay PAYEE AMOUNT'.
--- It leaves in the transaction that settles it, and in no other way.
+-- It leaves in the transaction that settles it or, if the books began with a snapshot that has its payment, at once.
 -- An id is the time in microseconds, and two digits of a count. A count alone would go back with a backup, or with a
 -- replica that is promoted, and every member would take new payments for repeats.
 CREATE SEQUENCE lines_added;
@@ -25,5 +25,4 @@ CREATE TABLE outbox (
     line text NOT NULL
 );
 -- The member that pays those lines. A snapshot of another member's books comes with that member's.
-CREATE TABLE outbox_owner (member integer);
-INSERT INTO outbox_owner VALUES (NULL);
+CREATE TABLE outbox_owner (member integer NOT NULL, is_the_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_the_only_row));

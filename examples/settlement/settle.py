@@ -10,6 +10,7 @@ from concurrent.futures import Future
 from contextlib import closing
 from functools import partial
 from itertools import chain
+from multiprocessing.pool import ThreadPool
 from typing import Any, Callable
 
 import psycopg
@@ -17,13 +18,33 @@ import tallyrun
 from books import Books, parse, payload_of
 
 PAUSE_SECONDS = 0.05
+RETRY_SECONDS = 0.5
 
 
-def settle(node: tallyrun.Node, member: int, can_read: threading.Event, books: Books) -> None:
-    parts = tallyrun.read_order(node, *books.position())
-    for first in parts:
-        can_read.set()
-        books.settle(member, chain([first], parts))
+def say(text: str) -> None:
+    sys.stderr.write(text + "\n")  # in one piece, since several threads speak
+
+
+def tell_of_wait(reason: str) -> None:
+    say(f"waiting for the order: {reason}" if reason else "the order goes on")
+
+
+def settle(address: str, member: int, can_read: threading.Event, books: Books) -> None:
+    """Returns if the books go back while it waits for a cut, as at a restore."""
+    position = books.position()
+    # A connection of its own, since only closing that ends a read which still waits.
+    with ThreadPool(1) as reader, tallyrun.Node(address) as node:
+        parts = tallyrun.read_order(node, *position, on_wait=tell_of_wait)
+        while True:
+            coming = reader.apply_async(lambda: next(parts))
+            while not coming.ready():
+                if books.position() != position:
+                    return
+                coming.wait(RETRY_SECONDS)
+            first = coming.get()
+            can_read.set()
+            books.settle(member, chain([first], parts))
+            position = books.position()
 
 
 def send(producer: tallyrun.Producer, member: int, books: Books) -> None:
@@ -32,13 +53,17 @@ def send(producer: tallyrun.Producer, member: int, books: Books) -> None:
     reported: set[bytes] = set()
     while True:
         outbox = {payload_of(number, line): is_used for number, line, is_used in books.outbox(member)}
-        sent = {line: it for line, it in sent.items() if line in outbox and not (it.done() and it.exception())}
+        refused = {line: it.exception() for line, it in sent.items() if it.done() and it.exception()}
+        if refused:
+            say(f"will try again: {len(refused)} lines were not saved: {next(iter(refused.values()))}")
+            time.sleep(RETRY_SECONDS)
+        sent = {line: it for line, it in sent.items() if line in outbox and line not in refused}
         for line, is_used in outbox.items():
             flaw = "its id is used" if is_used else "" if parse(line) else "it is not 'pay PAYEE AMOUNT'"
             if not flaw and line not in sent:
                 sent[line] = producer.submit(line)
             if flaw and line not in reported:
-                print(f"THE LINE {line!r} STAYS IN THE OUTBOX, since {flaw}", file=sys.stderr, flush=True)
+                say(f"THE LINE {line!r} STAYS IN THE OUTBOX, since {flaw}")
                 reported.add(line)
         time.sleep(PAUSE_SECONDS)
 
@@ -60,7 +85,7 @@ def report_disputes(books: Books) -> None:
     reported: set[tuple[Any, ...]] = set()
     while True:
         for member, cut in sorted(set(books.query("SELECT * FROM disputes")) - reported):
-            print(f"THE BOOKS OF MEMBER {member} DIFFER FROM THESE after cut {cut}", file=sys.stderr, flush=True)
+            say(f"THE BOOKS OF MEMBER {member} DIFFER FROM THESE after cut {cut}")
             reported.add((member, cut))
         time.sleep(1)
 
@@ -76,10 +101,10 @@ def keep_at(work: Callable[[Books], None], database: str, member: int) -> None:
             except tallyrun.CursorError:
                 raise
             except (tallyrun.Error, psycopg.OperationalError) as error:
-                print(f"will try again: {error}", file=sys.stderr, flush=True)
-                time.sleep(10 * PAUSE_SECONDS)
+                say(f"will try again: {error}")
+                time.sleep(RETRY_SECONDS)
     except Exception as error:
-        print(f"cannot go on: {error!r}", file=sys.stderr, flush=True)
+        say(f"cannot go on: {error!r}")
         os._exit(1)
 
 
@@ -94,7 +119,7 @@ def main() -> None:
     member, can_read = node.describe().member, threading.Event()
     for chore in partial(send, producer, member), partial(hold_back_trimming, node, can_read), report_disputes:
         threading.Thread(target=keep_at, args=(chore, arguments.database, member), daemon=True).start()
-    keep_at(partial(settle, node, member, can_read), arguments.database, member)
+    keep_at(partial(settle, arguments.node, member, can_read), arguments.database, member)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,9 @@ EXAMPLE = REPOSITORY / "examples/settlement"
 sys.path.insert(0, str(EXAMPLE))
 from processes import Database  # noqa: E402
 
+OTHER_SESSIONS = "FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"
+DISCONNECT = f"SELECT pg_terminate_backend(pid, 5000) {OTHER_SESSIONS}"
+
 
 def ask(address, statement):
     with psycopg.connect(address, autocommit=True, client_encoding="utf8") as connection:
@@ -86,6 +89,19 @@ class OneLedger(unittest.TestCase):
         self.await_empty_outbox(replica)
         self.assertEqual(amounts(replica), [10, 10, 20, 30])
 
+    def test_settles_again_what_its_database_loses_while_nobody_pays(self):
+        member, books = start(lay_out(self, 3, "--ordered"))[0], self.open_books()
+        add_lines(books, "pay 1 10")
+        self.start_ledger(member, books)
+        self.await_empty_outbox(books)
+        eventually(lambda: ask(books, "SELECT cut FROM settled") == [(member.node.status().order.cut,)], "the last cut")
+        for _ in range(20):  # more than a node has room for readers of the order
+            eventually(lambda: ask(books, f"SELECT count(*) {OTHER_SESSIONS}")[0][0] >= 4, "the ledger's connections")
+            ask(books, DISCONNECT)
+        go_back = "DELETE FROM payments; UPDATE balances SET amount = 200; UPDATE settled SET cut = 0, digest = ''"
+        ask(books, f"LOCK settled; {DISCONNECT}; {go_back}")
+        eventually(lambda: amounts(books) == [10], "the payment")
+
     def test_keeps_and_names_the_lines_that_it_cannot_pay(self):
         member, books = start(lay_out(self, 3, "--ordered"))[0], self.open_books()
         run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", "--timeout", PATIENCE, "7 pay 2 1")
@@ -104,13 +120,39 @@ class OneLedger(unittest.TestCase):
         ledger.stop()
         add_lines(books, "pay 2 20")
         ran = subprocess.run(ledger_command(taker, books), capture_output=True, text=True, timeout=PATIENCE)
-        self.assertIn("the outbox has lines of member 0", ran.stderr)
+        self.assertIn("the outbox was member 0's", ran.stderr)
         ask(books, "DELETE FROM outbox")
         self.start_ledger(taker, books)
         eventually(taker.node.consumers, "the ledger to begin")
         add_lines(books, "pay 2 30")
         self.await_empty_outbox(books)
         self.assertEqual(ask(books, "SELECT payer, amount FROM payments ORDER BY payer"), [(0, 10), (1, 30)])
+
+    def test_pays_its_own_lines_once_after_it_has_taken_a_snapshot(self):
+        (giver, taker, _), books = start(lay_out(self, 3, "--ordered")), self.open_books()
+        run(PROGRAM, "submit", "--config", taker.config, "--wait", "committed", "--timeout", PATIENCE, "7 pay 2 10")
+        ledger = self.start_ledger(giver, books)
+        eventually(lambda: amounts(books) == [10], "the payment")
+        ledger.stop()
+        ask(books, "TRUNCATE outbox, outbox_owner")  # which the dump leaves out
+        ask(books, "INSERT INTO outbox VALUES (7, 'pay 2 10'), (8, 'pay 2 20')")
+        ledger = self.start_ledger(taker, books)
+        self.await_empty_outbox(books)
+        self.assertEqual(amounts(books), [10, 20])
+        self.assertNotIn("STAYS", ledger.log.read_text())
+
+    def test_says_why_the_node_refuses_its_lines(self):
+        member, books = start(lay_out(self, 3, "--ordered"))[0], self.open_books()
+        add_lines(books, "pay 1 10")
+        ledger = self.start_ledger(member, books)
+        self.await_empty_outbox(books)
+        network, (listed,) = member.home.parent, member.node.describe().producers
+        run(PROGRAM, "roster", "revoke-producer", "node0", listed.name, cwd=network)
+        run(PROGRAM, "roster", "sign", "--yes", "--key", *network.glob("governors/*.key"), cwd=network)
+        run(PROGRAM, "roster", "apply", "--config", member.config, cwd=network)
+        eventually(lambda: not member.node.describe().producers, "the revocation")
+        add_lines(books, "pay 1 20")
+        eventually(lambda: "unknown_producer" in ledger.log.read_text(), "the reason")
 
     def test_holds_nothing_back_if_it_cannot_start(self):
         member, books = start(lay_out(self, 3, "--ordered"))[0], self.open_books()
