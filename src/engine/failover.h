@@ -71,7 +71,6 @@ class Failover {
   std::map<MemberId, ledger::Incarnation> stranded_in_;   // the epoch of the peer's node in service then
   std::vector<MemberId> restarting_, outdated_;
   Instant had_room_at_ = kLongAgo;
-  std::optional<Instant> crowded_out_since_;                 // of the replicas, which take no more
   Instant aside_until_ = kLongAgo, give_way_at_ = kLongAgo;  // the second: again, at the earliest
   int leases_between_tries_ = 4;
   bool gave_way_ = false, restarts_ = false;

@@ -83,8 +83,8 @@ void Disks::go_on_tidying(Store store, Instant now) {
       });
 }
 
-bool Disks::are_replicas_stalled(Instant now, int leases) const {
-  return replicas_.working && now - replicas_.rounded_at > leases * context_.periods.lease();
+bool Disks::are_replicas_stalled(Instant now) const {
+  return replicas_.working && now - replicas_.rounded_at > context_.periods.lease();
 }
 
 void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
@@ -94,8 +94,6 @@ void Disks::read_gauge(Store store, const store::Usage& usage, Duration span) {
       usage.used_bytes == gauge.usage.used_bytes && !usage.is_full && context_.archive.unreadable().empty();
   gauge.usage = usage;
   space_most_ = std::max(space_most_, space());
-  replica_space_most_ = std::max(replica_space_most_, space_of_replicas());
-  shared_space_most_ = std::max(shared_space_most_, space_of_replicas() + origin_.usage.used_bytes);
   const absl::Status failure = context_.archive.failure(store);
   if (failure.ok() || std::exchange(gauge.failed, true)) return;
   outbox_.alarm("disk",
@@ -124,13 +122,6 @@ std::uint64_t Disks::space() const {
 
 bool Disks::is_crowded_out() const {
   return space_most_ - space() > (space_most_ - replicas_.usage.used_bytes) / 8;
-}
-
-// While only the stores change, the first stays the same if they have a disk each, and else the second.
-bool Disks::are_replicas_crowded_out() const {
-  const std::uint64_t taken = std::min(replica_space_most_ - space_of_replicas(),
-                                       shared_space_most_ - space_of_replicas() - origin_.usage.used_bytes);
-  return taken > replica_space_most_ / 8;
 }
 
 void Disks::report(Status& status) const {

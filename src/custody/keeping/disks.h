@@ -23,13 +23,11 @@ class Disks {
   bool is_at_margin() const { return origin_.usage.room_bytes < 2 * origin_.usage.room.margin(); }
   // Since the start, other programs have taken much of the origin log's disk.
   bool is_crowded_out() const;
-  // Likewise, of the replicas' disk.
-  bool are_replicas_crowded_out() const;
   // As last measured, less all that has been stored since. Nothing before the first round.
   std::optional<store::Room> room_of_replicas() const;
   bool origin_failed() const { return origin_.failed; }
   bool replicas_failed() const { return replicas_.failed; }
-  bool are_replicas_stalled(Instant now, int leases = 1) const;
+  bool are_replicas_stalled(Instant now) const;
   void report(Status& status) const;
 
  private:
@@ -51,7 +49,6 @@ class Disks {
   void make_round(store::Store store, Instant now);
   void go_on_tidying(store::Store store, Instant now);
   std::uint64_t space() const;
-  std::uint64_t space_of_replicas() const { return replicas_.usage.free_bytes + replicas_.usage.used_bytes; }
   std::uint64_t bytes_stored() const {
     return outbox_.counters.bytes_saved + outbox_.counters.bytes_received;
   }
@@ -61,7 +58,6 @@ class Disks {
   Outbox& outbox_;
   Gauge origin_, replicas_;
   std::uint64_t space_most_ = 0;
-  std::uint64_t replica_space_most_ = 0, shared_space_most_ = 0;  // without and with the origin log
 };
 
 }  // namespace tallyrun::custody
