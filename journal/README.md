@@ -160,8 +160,8 @@ before any code. To begin, read the first three.
 
 One entry for each bug that was found at 88358b7 or since: how it showed, its cause, the fix, its test, and what the fix cost.
 An L lost data or gave a wrong answer, an S was a crash or a security hole, and an H was a hang. The open ones are in [the known issues](../docs/known-issues.md).
-[What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats. [One table](bugs.md) has the state, entry and test of each bug of 0.2.0, B1 to B145, and of what outside tests found since. The entries of B146 to B241 are listed only there.
-[Stricter checkers](stricter-checkers.md) tells what the simulator and the lab have learned to see. [Sixty members trim again](trimming-in-the-lab.md) has the figures after the fixes.
+[What the fixes cost](what-the-fixes-cost.md) sums them up, in speed, availability and formats. [One table](bugs.md) has the state, entry and test of each bug of 0.2.0, B1 to B145, and of what outside tests found since. The entries of B146 to B255 are listed only there.
+[Stricter checkers](stricter-checkers.md) tells what the simulator and the lab have learned to see. [Sixty members trim again](trimming-in-the-lab.md) has the figures after the fixes. [The disk that CI needs](disk-of-ci.md) tells why a run failed in its builds.
 
 | entry | what happened |
 | --- | --- |

@@ -6,43 +6,44 @@ Tests named `KnownIssue…`, and those said to fail, are expected to fail. Not e
 
 ## The bugs of 0.6.0, and of the work on 0.7.0
 
-Outside tests and readings of 2265124f listed B146 to B230. Later ones found B231 to B241, and thirteen gaps or regressions in the fixes, which the entries tell. Each entry names its tests.
+Outside tests and readings of 2265124f listed B146 to B230. Later ones found B231 to B255, and some two dozen gaps or regressions in the fixes, which the entries tell. Each entry names its tests.
 
 | | state | entry |
 | --- | --- | --- |
-| B146 | fixed; a lead on NFS is left | [b146-failed-sync](bug-b146-failed-sync.md) |
+| B146 | fixed; the case of NFS was shown with a filter of system calls, and not on NFS | [b146-failed-sync](bug-b146-failed-sync.md) |
 | B147 | fixed | [rewind-to-a-cut](bug-rewind-to-a-cut.md) |
 | B148 | fixed | [b148-commit-at-a-standby](bug-b148-commit-at-a-standby.md) |
 | B149 | fixed | [b149-consumers-unasked](bug-b149-consumers-unasked.md) |
-| B150 | partly: "a passed member's last blocks" | [b191-longest-lag-and-consumers](bug-b191-longest-lag-and-consumers.md) |
+| B150 | fixed for a member that was current when it went; "a passed member's last blocks" is left | [b150-last-blocks](bug-b150-last-blocks.md) |
 | B151 | fixed; a misspelt name only gets a warning | [b151-exempt-star](bug-b151-exempt-star.md) |
 | B152 to B155 | fixed | [b152-what-a-node-owes](bug-b152-what-a-node-owes.md) |
-| B156 | open, not traced | |
+| B156 | one seed fixed; two were beyond the fault bound; three of earlier commits are not traced | [b156-three-seeds](bug-b156-three-seeds.md) |
 | B157 to B159 | fixed; "a late resumption" is left beside 0.6.0 | [b157-replaced-cuts](bug-b157-replaced-cuts.md) |
-| B160 | open: "equal counts" | [b160-equal-counts](bug-b160-equal-counts.md) |
+| B160 | fixed from level 5 on | [b160-equal-counts](bug-b160-equal-counts.md) |
 | B161 | partly: it ends in an error, and not in silence | [b161-shortened-voter](bug-b161-shortened-voter.md) |
 | B162 | fixed | [b162-stream-left-out](bug-b162-stream-left-out.md) |
 | B163, B164 | fixed | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B165 | partly: "a wrong address alone" | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B166 | fixed | [b166-resubmit-lets-the-last-copy-go](bug-b166-resubmit-lets-the-last-copy-go.md) |
-| B167 | partly: "a late failback" | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
-| B168 | open, not tried: "many orphans" | |
-| B169 | open, only read | |
+| B167 | fixed, but for "an unheard disk" | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
+| B168 | fixed; the bound now grows with the disk | [b168-orphans-dropped](bug-b168-orphans-dropped.md) |
+| B169 | reproduced, and open: "three faults" | [b169-three-faults](bug-b169-three-faults.md) |
 | B170, B171, B174 | fixed | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
-| B172 | partly: "withheld votes" | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
-| B173 | open: "a fork beside the order" | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
+| B172 | different batches at one place: fixed. "Withheld votes" is left | [b172-changing-sides](bug-b172-changing-sides.md) |
+| B173 | partly: "a fork beside the order", "a forked member's own ledger" | [b173-order-beside-a-fork](bug-b173-order-beside-a-fork.md) |
 | B175 | fixed | [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
-| B176 | open: "older clients' numbers", "a late commit" | |
-| B177 | fixed, but an archive that is in pieces stays so | [b177-archive-in-pieces](bug-b177-archive-in-pieces.md) |
+| B176 | partly: "a late commit" is rarer, and "older clients' numbers" is open | [rewind-undone](bug-rewind-undone.md), [example-reuses-a-number](bug-example-reuses-a-number.md) |
+| B177 | fixed, but for "an archive in pieces" | [b177-archive-in-pieces](bug-b177-archive-in-pieces.md) |
 | B178 | fixed | [b178-cut-line-after-half-a-batch](bug-b178-cut-line-after-half-a-batch.md) |
 | B179 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
 | B180 | fixed | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
 | B181, B184, B201 | fixed | [b181-blocks-without-batches](bug-b181-blocks-without-batches.md) |
-| B182 | open; a fix was undone | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
-| B183, B186 | open, not tried | |
-| B185 | partly: the false pins are fixed, and the advice is not | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
+| B182 | partly: not for a new consumer, nor an older client | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
+| B183 | open, not tried | |
+| B186 | the refetching is fixed, and the quota on NFS was; the reordered records are open | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
+| B185 | partly: "early advice" | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md), [b185-unsafe-advice](bug-b185-unsafe-advice.md) |
 | B187 | fixed | [b187-order-without-room](bug-b187-order-without-room.md) |
-| B188 | partly: "a late stream" | [busy-streams-untrimmed](bug-busy-streams-untrimmed.md) |
+| B188 | fixed | [busy-streams-untrimmed](bug-busy-streams-untrimmed.md) |
 | B189 | fixed | [b189-absent-non-voters](bug-b189-absent-non-voters.md) |
 | B190 | fixed | [b190-large-checkpoints-stop-trimming](bug-b190-large-checkpoints-stop-trimming.md) |
 | B191 | fixed | [b191-longest-lag-and-consumers](bug-b191-longest-lag-and-consumers.md) |
@@ -56,27 +57,31 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B199 | open: "a long history" | |
 | B200 | fixed | [b200-former-voters](bug-b200-former-voters.md) |
 | B202, B203 | fixed | [b202-order-reader-waits](bug-b202-order-reader-waits.md) |
-| B204 | partly: "a late beginning", "an earlier archive" | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
-| B205 | not looked at again | |
+| B204 | partly: "an earlier archive" | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
+| B205 | the stranded voters are fixed; the rota is left | [b205-stranded-voters](bug-b205-stranded-voters.md) |
 | B206 | fixed | [b206-briefing-without-decisions](bug-b206-briefing-without-decisions.md) |
-| B207 | open, not tried: "one standby" | |
-| B208 | open, not tried: "an old standby" | |
+| B207 | open, and no safe count mends it: "one standby" | [b207-one-standby](bug-b207-one-standby.md) |
+| B208 | the lock-out is fixed; "an old standby" is left | [b208-old-standby](bug-b208-old-standby.md) |
 | B209 | fixed | [b209-second-site-with-tls](bug-b209-second-site-with-tls.md) |
 | B210 | fixed | [b210-replacement-blocked](bug-b210-replacement-blocked.md) |
-| B211 | partly: "hung replicas" | [b211-failed-replicas](bug-b211-failed-replicas.md) |
+| B211 | partly: "hung replicas"; a fix was undone | [b211-failed-replicas](bug-b211-failed-replicas.md) |
 | B212, B213 | fixed | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B214 | fixed | [b214-first-process](bug-b214-first-process.md) |
 | B215 | fixed; not run again at that size | [b215-wide-order](bug-b215-wide-order.md) |
-| B216 | open, not tried: "the largest batch" | |
+| B216 | fixed | [b168-orphans-dropped](bug-b168-orphans-dropped.md) |
 | B217 | partly: a chain of over 4 MiB is left | [b217-apply-among-many-producers](bug-b217-apply-among-many-producers.md) |
-| B218 | open, only read | |
+| B218 | partly: the stored lists and the drifting clocks | [b218-lists-and-counters](bug-b218-lists-and-counters.md) |
 | B219 | fixed, but for the corners in its entry | [b219-names-with-one-tag](bug-b219-names-with-one-tag.md) |
-| B220 to B222, B224 | open, not tried | |
+| B220 | open: "hellos" | [b141-hellos-keep-a-client-out](bug-b141-hellos-keep-a-client-out.md) |
+| B221 | partly: the order's memory, but not beside a liar; the API's sum is open | [b221-standing-order-memory](bug-b221-standing-order-memory.md) |
+| B222 | open: "former keys", "a false beginning" | [b222-two-forgeries](bug-b222-two-forgeries.md) |
+| B224 | open, not tried | |
 | B223 | fixed | [b223-revoked-key-returns](bug-b223-revoked-key-returns.md) |
 | B225 to B227 | open: the hangs after several faults | |
-| B228, B229 | leads, of which the one about `pg_dump` is fixed | [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
-| B230 | partly: the early `Seek` was not reproduced | [b152-what-a-node-owes](bug-b152-what-a-node-owes.md) |
-| B231 | partly: not for later members, nor a cursor from `Seek` | [rewind-to-a-stored-cursor](bug-rewind-to-a-stored-cursor.md) |
+| B228 | one lead was real, and is fixed; two were mended already | [b228-backlog-of-a-restarted-voter](bug-b228-backlog-of-a-restarted-voter.md), [orphans-in-a-cut](bug-orphans-in-a-cut.md), [b172-changing-sides](bug-b172-changing-sides.md) |
+| B229 | both were real, and are fixed | [b229-conflict-at-a-cut-off-node](bug-b229-conflict-at-a-cut-off-node.md), [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
+| B230 | fixed; the early `Seek` shows only after `INCOMPLETE`, as the manual says | [b152-what-a-node-owes](bug-b152-what-a-node-owes.md) |
+| B231 | fixed | [rewind-to-a-stored-cursor](bug-rewind-to-a-stored-cursor.md) |
 | B232 | fixed | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
 | B233 | fixed | [b233-receipt-beyond-the-end](bug-b233-receipt-beyond-the-end.md) |
 | B234 | fixed | [b166-resubmit-lets-the-last-copy-go](bug-b166-resubmit-lets-the-last-copy-go.md) |
@@ -87,6 +92,18 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B239 | fixed | [b239-two-quick-admissions](bug-b239-two-quick-admissions.md) |
 | B240 | fixed | [b240-damaged-end-of-two](bug-b240-damaged-end-of-two.md) |
 | B241 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
+| B242 | fixed | [b242-wait-for-all](bug-b242-wait-for-all.md) |
+| B243 | partly: "an idle origin", "a full member past the lag" | [b242-wait-for-all](bug-b242-wait-for-all.md) |
+| B244 | fixed | [b244-tentative-reader-at-a-standby](bug-b244-tentative-reader-at-a-standby.md) |
+| B245 | fixed | [b245-set-since-by-a-short-name](bug-b245-set-since-by-a-short-name.md) |
+| B246, B247, B253 | fixed | [b246-settlement-after-a-snapshot](bug-b246-settlement-after-a-snapshot.md) |
+| B248, B249, B255 | fixed, if the node has a seal | [b177-archive-in-pieces](bug-b177-archive-in-pieces.md) |
+| B250 | fixed | [expelled-members-archive](bug-expelled-members-archive.md) |
+| B251 | fixed | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
+| B252 | fixed | [b252-clients-at-a-full-node](bug-b252-clients-at-a-full-node.md) |
+| B254 | fixed | [b254-piped-key-and-two-addresses](bug-b254-piped-key-and-two-addresses.md) |
+| two halves of a cut | fixed | [two-halves-of-a-cut](bug-two-halves-of-a-cut.md) |
+| room that was shared out twice | fixed | [room-shared-out-twice](bug-room-shared-out-twice.md) |
 | the hang in CI | fixed | [resumption-below-a-floor](bug-resumption-below-a-floor.md) |
 | seed 1479 | fixed | [stable-cut-asked-first](bug-stable-cut-asked-first.md) |
 | a roster at the memory bound | fixed | [roster-at-the-memory-bound](bug-roster-at-the-memory-bound.md) |
