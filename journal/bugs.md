@@ -38,7 +38,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B179 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
 | B180 | fixed | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
 | B181, B184, B201 | fixed | [b181-blocks-without-batches](bug-b181-blocks-without-batches.md) |
-| B182 | partly: not for a new consumer, nor an older client | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
+| B182 | open; two fixes were undone | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
 | B183 | open, not tried | |
 | B186 | the refetching is fixed, and the quota on NFS was; the reordered records are open | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
 | B185 | partly: "early advice" | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md), [b185-unsafe-advice](bug-b185-unsafe-advice.md) |

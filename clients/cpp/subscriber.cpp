@@ -47,7 +47,6 @@ Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault
       cursor_{rpc::from_message(request_.cursor()).value_or(ledger::Cursor{})} {
   have_freed_memory_kept();
   if (request_.start() != v1::SubscribeRequest::START_NEW) return;
-  request_.mutable_early();
   first_response_ = std::async(std::launch::async, [this] {
     absl::StatusOr<v1::SubscribeResponse> response = receive();
     while (response.ok() && !response->has_start()) response = receive();
@@ -79,10 +78,7 @@ absl::StatusOr<v1::SubscribeResponse> Subscriber::receive() {
   }
   while (reader_ || subscribe()) {
     v1::SubscribeResponse response;
-    if (reader_->Read(&response)) {
-      note_delay(response);
-      return response;
-    }
+    if (reader_->Read(&response)) return response;
     absl::Status end = rpc::from_grpc(std::exchange(reader_, nullptr)->Finish());
     const bool is_one_too_many = absl::IsResourceExhausted(end) && !started_ && !request_.consumer().empty();
     if (is_final(end) || is_one_too_many) return end;
@@ -92,14 +88,6 @@ absl::StatusOr<v1::SubscribeResponse> Subscriber::receive() {
     return response;
   }
   return absl::CancelledError("the subscriber was cancelled");
-}
-
-// The steady clock stands still while the machine sleeps, and the other may be set back.
-void Subscriber::note_delay(v1::SubscribeResponse& response) const {
-  if (!response.has_early()) return;
-  const Duration waited = std::max<Duration>(Instant::clock::now() - called_at_,
-                                             std::chrono::system_clock::now() - called_at_by_wall_);
-  response.mutable_early()->set_waited_ms(std::chrono::ceil<std::chrono::milliseconds>(waited).count());
 }
 
 void Subscriber::cancel() {
@@ -161,9 +149,7 @@ absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
     absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
     TALLYRUN_TRY(start);
     cursor_ = *std::move(start);
-    if (!std::exchange(started_, true) || request_.has_early()) start_ = cursor_;
-    request_.clear_early();
-    if (response.has_early()) *request_.mutable_early() = response.early();
+    if (!std::exchange(started_, true)) start_ = cursor_;
   }
   for (const v1::Run& run : response.runs()) TALLYRUN_TRY(rpc::advance(cursor_, run));
   return absl::OkStatus();

@@ -39,15 +39,12 @@ class Subscriber {
   void resume_from_cursor();
   void divide(std::size_t share_count);
   absl::Status report(const v1::StreamFault& fault);
-  void note_delay(v1::SubscribeResponse& response) const;
   absl::Status advance(const v1::SubscribeResponse& response);
 
   Node node_;
   v1::SubscribeRequest request_;
   OnFault on_fault_;
   OnWait on_wait_;
-  const Instant called_at_ = Instant::clock::now();
-  const std::chrono::system_clock::time_point called_at_by_wall_ = std::chrono::system_clock::now();
   std::string waiting_;
   ledger::Cursor start_, cursor_;
   // The node repeats its faults after each break, and `on_fault_` need not hear them again.

@@ -1,11 +1,8 @@
 #include <fmt/core.h>
 
-#include <random>
-
 #include "api/consumer_name.h"
 #include "api/cuts.h"
 #include "api/dismissal.h"
-#include "api/early_start.h"
 #include "api/feed.h"
 #include "api/opening.h"
 #include "api/respond.h"
@@ -53,15 +50,11 @@ void send_away_with(Call& call, const v1::SubscribeResponse& response) {
   call.finish(absl::UnavailableError(response.waiting().reason()));
 }
 
-void open(Backend& backend, Call& call, Opening opening, EarlyStart early, Begin begin) {
-  backend.ask([&backend, opening = std::move(opening), early = std::move(early), begin = std::move(begin),
-               reply = Reply{call}](engine::Engine& engine, Instant now) mutable {
-    const bool has_looked = early.look(engine, now);
-    const Opening::OnOpen on_open = [&engine, early, begin, reply,
-                                     now](absl::StatusOr<custody::Interest> interest) {
+void open(Backend& backend, Call& call, Opening opening, Begin begin) {
+  backend.ask([&backend, opening = std::move(opening), begin = std::move(begin), reply = Reply{call}](
+                  engine::Engine& engine, Instant now) mutable {
+    const Opening::OnOpen on_open = [&engine, begin, reply, now](absl::StatusOr<custody::Interest> interest) {
       if (!interest.ok()) return reply(interest.status());
-      if (const std::optional<v1::SubscribeResponse> only = early.settle(interest->cursor, now))
-        return reply.post([only](Call& call) { send_away_with(call, *only); });
       // Or a reader that is dismissed would hear each time that its wait is over.
       const std::string waiting = stands_by(engine.state(now)) ? engine.status(now, true).custody.detail : "";
       // Its copies may end in batches that the member's other node has long seen replaced.
@@ -77,22 +70,20 @@ void open(Backend& backend, Call& call, Opening opening, EarlyStart early, Begin
             if (call.open()) begin(call, std::move(interest), *roster, waiting);
           });
     };
-    if (has_looked && opening.open(engine, on_open, now)) return;
-    const auto again = [&backend, opening = std::move(opening), early = std::move(early), begin](Call& call) {
-      if (call.open()) open(backend, call, opening, early, begin);
+    if (opening.open(engine, on_open, now)) return;
+    const auto again = [&backend, opening = std::move(opening), begin](Call& call) {
+      if (call.open()) open(backend, call, opening, begin);
     };
     reply.post([again](Call& call) { Reply{call}.after(kBetweenLooks, again); });
   });
 }
 
-void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, std::uint64_t run, Call& call,
+void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, Call& call,
                const v1::SubscribeRequest& request) {
   const absl::StatusOr<Budget::Charge> unpacked = charge_unpacked(cursors, request);
   if (!unpacked.ok()) return call.finish(unpacked.status());
   absl::StatusOr<Opening> opening = Opening::of(request, call.caller());
   if (!opening.ok()) return call.finish(opening.status());
-  absl::StatusOr<EarlyStart> early = EarlyStart::of(request, run);
-  if (!early.ok()) return call.finish(early.status());
 
   const Duration linger = std::min<Duration>(std::chrono::milliseconds{request.linger_ms()}, 1s);
   const Begin begin = [&backend, cursors, tables, linger, unpacked](Call& call, custody::Interest interest,
@@ -112,7 +103,7 @@ void subscribe(Backend& backend, const Budget& cursors, const Budget& tables, st
     call.keep(tables.charge(bytes_for_members(interest, roster)));
     feed->start(backend.delivery(), std::move(interest), waiting);
   };
-  open(backend, call, *std::move(opening), *std::move(early), begin);
+  open(backend, call, *std::move(opening), begin);
 }
 
 void fetch(Backend& backend, Call& call, const v1::FetchRequest& request, Duration wait = kFetchWaitMax) {
@@ -279,17 +270,15 @@ void add_delivery(Router& router, Backend& backend, Dismissal& dismissal) {
   const Budget cursors{std::max<std::size_t>(options.memory_bytes / 4, 8 << 20)};
   const Budget tables{std::max<std::size_t>(options.memory_bytes / 2, 16 << 20)};
   const auto guards = std::make_shared<Guards>();
-  std::random_device entropy;
-  const std::uint64_t run = std::uniform_int_distribution<std::uint64_t>{}(entropy);
 
   add_cuts(router, backend, readers, cursors);
   add_audit(router, backend, readers);
   add_order(router, backend, dismissal, readers);
   router.add<v1::SubscribeRequest>({service, "Subscribe", Role::kReader, ThreadGroup::kDelivery, 256,
                                     kCursorBytesMax, Budget{1 << 20}, readers},
-                                   [&, cursors, tables, run](Call& call, const auto& request) {
+                                   [&, cursors, tables](Call& call, const auto& request) {
                                      dismissal.watch(call);
-                                     subscribe(backend, cursors, tables, run, call, request);
+                                     subscribe(backend, cursors, tables, call, request);
                                    });
   router.add<v1::FetchRequest>({.service = service,
                                 .method = "Fetch",

@@ -16,7 +16,6 @@ enum class Claim {
   kLevel,      // nor has the node fallen behind since
   kCut,        // no earlier cut of this member's went further
   kRoster,     // there is no other member, and no later end of a closed stream
-  kPresent,    // the others cannot have gone on for long without its knowledge
   kConsumers,  // these are all, at their last positions
 };
 
@@ -33,8 +32,6 @@ struct NewSearch {
   ledger::Sequence first_uncommitted = 1;
   std::shared_ptr<const Recall> recall;
   bool is_in_vain = false;  // nobody can tell where the stream stood
-  bool is_placed =
-      false;  // at `first_end`, which misses nothing; only the voters' memory can improve on that
 };
 
 }  // namespace tallyrun::engine

@@ -10,7 +10,6 @@ void Gate::poll(Instant now) {
     caught_up_.clear();
   }
   if (now < look_at_) return;
-  if (!caught_up_.empty() && (!is_in_touch(now) || has_slept(now))) away_at_ = now;
   look_at_ = now + context_.periods.hurried();
   if (!is_in_touch(now) || !service_.knows_log()) alone_at_ = now;
   if (!is_in_touch(now)) {
@@ -37,9 +36,6 @@ absl::Status Gate::check(Claim claim, std::span<const MemberId> origins, Instant
   if (claim == Claim::kConsumers && !knows_consumers(now))
     return absl::UnavailableError(
         "the node's disk may be old or empty, so it does not know its consumers yet");
-  if (claim == Claim::kPresent && may_be_left_behind(now))
-    return absl::UnavailableError(
-        "the node hears no quorum, or has just been away, so it cannot tell what is new");
   const auto is_stranger = [&](MemberId origin) { return index_of(origin) >= context_.id_limit; };
   if ((claim == Claim::kRoster || std::ranges::any_of(origins, is_stranger)) && !knows_roster(now))
     return absl::UnavailableError("the node is starting or out of touch, so its roster may be old");
@@ -118,14 +114,6 @@ bool Gate::is_in_touch(Instant now) const {
   return parts_.agreement.is_current(now) && !service_.failover().state();
 }
 
-bool Gate::has_slept(Instant now) const { return now > look_at_ + context_.periods.lease(); }
-
-// The first reports after an absence may have waited in a queue. Nobody reports to a removed member.
-bool Gate::may_be_left_behind(Instant now) const {
-  return !caught_up_.empty() && !service_.is_removed() &&
-         (!is_in_touch(now) || has_slept(now) || now < away_at_ + context_.periods.lease());
-}
-
 bool Gate::has_empty_or_old_disk() const {
   return parts_.standings.has_gone_back() || catch_up_.epoch() == quorum::kFirstEpoch;
 }
@@ -187,7 +175,6 @@ bool Gate::is_stuck(MemberId origin, Instant now) const {
 }
 
 std::optional<ledger::Position> Gate::find_new(MemberId origin, NewSearch& search, Instant now) const {
-  if (search.is_placed) return improve_place(origin, search, now);
   if (!std::exchange(search.has_begun, true)) {
     if (const std::optional<ledger::Position> place = begin_search(origin, search, now)) return place;
   }
@@ -233,17 +220,6 @@ std::optional<ledger::Position> Gate::look_back(MemberId origin, NewSearch& sear
   search.is_in_vain = recalled == 0 && search.was_behind && parts_.standings.has_gone_back();
   if (!recalled || search.is_in_vain) return std::nullopt;
   return *recalled > least.next ? ledger::Position{std::min(*recalled, reported_next)} : least;
-}
-
-std::optional<ledger::Position> Gate::improve_place(MemberId origin, NewSearch& search, Instant now) const {
-  if (service_.is_removed()) return search.first_end;
-  if (!is_in_touch(now)) return std::nullopt;
-  if (!search.recall) search.recall = hindsight_.recall(origin, *search.came_at);
-  const std::optional<ledger::Sequence> recalled = hindsight_.outcome(*search.recall, origin, now);
-  // Those that remember may not be back in touch yet.
-  const bool has_just_returned = now < std::max(away_at_, out_of_touch_at_) + context_.periods.lease();
-  if (!recalled || (recalled == 0 && has_just_returned)) return std::nullopt;
-  return *recalled > search.first_end.next ? ledger::Position{*recalled} : search.first_end;
 }
 
 std::optional<ledger::Position> Gate::reported_end(MemberId origin, std::optional<Height>& last_old,

@@ -34,8 +34,6 @@ class Gate {
   bool knows_present_end(MemberId origin, Instant now) const;
 
   bool is_in_touch(Instant now) const;
-  bool has_slept(Instant now) const;
-  bool may_be_left_behind(Instant now) const;
   bool has_empty_or_old_disk() const;
   bool may_lack_the_past(MemberId origin) const;
   bool is_level(MemberId origin) const;
@@ -48,7 +46,6 @@ class Gate {
   std::optional<ledger::Position> begin_search(MemberId origin, NewSearch& search, Instant now) const;
   std::optional<ledger::Position> look_back(MemberId origin, NewSearch& search,
                                             ledger::Sequence reported_next, Instant now) const;
-  std::optional<ledger::Position> improve_place(MemberId origin, NewSearch& search, Instant now) const;
   std::optional<ledger::Position> reported_end(MemberId origin, std::optional<Height>& last_old,
                                                Instant now) const;
   ledger::Position present_end(MemberId origin, Instant now) const;
@@ -65,7 +62,6 @@ class Gate {
   std::set<MemberId> caught_up_;  // at some time in this epoch
   quorum::Epoch epoch_ = 0;
   Instant look_at_ = kLongAgo, alone_at_ = kLongAgo, out_of_touch_at_ = kLongAgo;
-  Instant away_at_ = kLongAgo;  // cut off or paused, after it had caught up
 };
 
 }  // namespace tallyrun::engine

@@ -13,7 +13,7 @@ import grpc
 
 import tallyrun
 from network import PATIENCE, PROGRAM, eventually, lay_out, run, scratch, start
-from tallyrun.v1.delivery_pb2 import CommitRequest, SubscribeRequest, SubscribeResponse
+from tallyrun.v1.delivery_pb2 import CommitRequest
 from tallyrun.v1.submission_pb2 import AwaitRequest, SubmitRequest
 
 LIMIT = 100_000
@@ -133,29 +133,6 @@ class StuckProxy(Proxy):
         return grpc.unary_unary_rpc_method_handler(hang_once) if is_greeting else super().service(call)
 
 
-class LeftBehindProxy(Proxy):
-    """Answers the first Subscribe as a node does that is cut off, and keeps the requests of all."""
-
-    def __init__(self, test, target):
-        self.requests = []
-        super().__init__(test, target)
-
-    def service(self, call):
-        def subscribe(request, context):
-            self.requests.append(SubscribeRequest.FromString(request))
-            if len(self.requests) > 1:
-                responses = self._channel.unary_stream(call.method)(request)
-                context.add_callback(responses.cancel)
-                yield from responses
-                return
-            start = {"positions": [{"origin": 0, "next_sequence": 2}]}
-            yield SubscribeResponse(start=start, early={"origins": [0], "run": 7}).SerializeToString()
-            context.abort(grpc.StatusCode.UNAVAILABLE, "cut off")
-
-        is_answered = call.method.endswith("Subscribe")
-        return grpc.unary_stream_rpc_method_handler(subscribe) if is_answered else super().service(call)
-
-
 class BehindASlowProxy(unittest.TestCase):
     def setUp(self):
         (self.member,) = start(lay_out(self, 1))
@@ -263,35 +240,6 @@ class BehindAHoldingProxy(unittest.TestCase):
         self.member.stop()
         start([self.member])
         self.check_a_repeat_after_an_equal_payment(held)
-
-
-class AfterAnEarlyStart(unittest.TestCase):
-    """The reader's next call reaches another process, whose network has no voter that could remember more."""
-
-    def check_that_it_says_when_it_came(self, read_one):
-        (member,) = start(lay_out(self, 1))
-        run(PROGRAM, "submit", "--config", member.config, "--wait", "committed", "--timeout", PATIENCE, "old", "new")
-        proxy = LeftBehindProxy(self, member.address)
-        self.assertEqual(read_one(proxy.address), "new")
-        first, second, *_, last = proxy.requests
-        self.assertTrue(first.HasField("early"))
-        self.assertEqual((second.early.run, second.early.origins, last.early.origins), (7, [0], [0]))
-        self.assertNotIn(last.early.run, (0, 7))
-        self.assertGreater(min(second.early.waited_ms, last.early.waited_ms), 0)
-
-    def test_the_command_says_when_it_came(self):
-        def read_one(address):
-            command = PROGRAM, "tail", "--node", address, "--from", "new", "--raw", "-n", "1"
-            return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE).stdout.strip()
-
-        self.check_that_it_says_when_it_came(read_one)
-
-    def test_so_does_python(self):
-        def read_one(address):
-            with tallyrun.Node(address, timeout=PATIENCE) as node, tallyrun.Subscriber(node, start="new") as reader:
-                return next(reader)[0].payload.decode()
-
-        self.check_that_it_says_when_it_came(read_one)
 
 
 class BehindAResettingProxy(unittest.TestCase):

@@ -1,7 +1,5 @@
 import itertools
-import math
 import threading
-import time
 from concurrent import futures
 from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional
 
@@ -102,14 +100,12 @@ class Subscriber:
         self._call = None
         self._started = False
         self._failure = None
-        self._called_at = time.monotonic(), time.time()
         # Once it has freed so large a block, glibc keeps the memory of one response for the next.
         bytes(16 << 20)
         own(self)
         self._responses = self._follow()
         self._opening: futures.Future[list[Any]] = futures.Future()  # what was read before the first `next`
         if self._request.start == SubscribeRequest.START_NEW:
-            self._request.early.SetInParent()
             threading.Thread(target=self._open, name="tallyrun-subscriber", daemon=True).start()
         else:
             self._opening.set_result([])
@@ -165,7 +161,7 @@ class Subscriber:
     def _follow(self) -> Iterator[Any]:
         while call := self._subscribe():
             try:
-                yield from map(self._note_delay, call)
+                yield from call
             except grpc.RpcError as failure:
                 reason = reason_of(failure)
                 is_one_too_many = reason == "resource_exhausted" and self._request.consumer and not self._started
@@ -176,13 +172,6 @@ class Subscriber:
                     yield delivery_pb2.SubscribeResponse(waiting={"reason": failure.details()})
             if not self._closed.wait(RECONNECT_SECONDS):
                 self._node.reconnect()
-
-    def _note_delay(self, response: delivery_pb2.SubscribeResponse) -> delivery_pb2.SubscribeResponse:
-        if response.HasField("early"):
-            # The steady clock stands still while the machine sleeps, and the other may be set back.
-            waited = max(time.monotonic() - self._called_at[0], time.time() - self._called_at[1])
-            response.early.waited_ms = math.ceil(1000 * waited)
-        return response
 
     def _subscribe(self):
         # Even an empty cursor would tell the node that we know better than a consumer that it has lost.
@@ -222,9 +211,6 @@ class Subscriber:
             self.cursor.update(cursor_from_message(response.start))
             self._request.start = SubscribeRequest.START_BEGINNING
             self._started = True
-            self._request.ClearField("early")
-            if response.HasField("early"):
-                self._request.early.CopyFrom(response.early)
             # Nor may the name go with it: a node that has lost the consumer would take what was read for a commit.
             self._request.consumer = ""
         cursor = dict(self.cursor)
