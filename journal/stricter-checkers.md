@@ -34,3 +34,11 @@ The same reading found that `ClosedJunk.IsErasedWhichever…` may no longer cove
 ## Not done
 
 Clients that know two nodes, members without a vote, small disks beside the order, seeds of sixty members, the latch of "beyond the bound", and the lab's rule for pauses.
+
+## A test that passed by chance
+
+`HostileMember.IsNamedForAltering` failed at 262f7eae. Its culprit altered 1,880 chunks as a relay, and was charged with false chunks, but nobody asked it for a repair. Only a false repair is proof, since a relay's origin may have lied.
+Whether anybody asks is chance: with the dice 1 to 30, the test passed 27 times at ddfdbda8, and 28 times at 262f7eae. Which change moved the run of its own dice was not traced.
+
+Two tests replace it, with the same dice, and each passes with all thirty at both commits. One keeps the workload, and demands that the culprit alone is charged with false chunks, and nobody else is named.
+In the other a member needs repairs and the culprit is nearest, and it must be named. So a member that alters only what it relays can escape being `suspect`. Asking it for a repair on purpose would close that.

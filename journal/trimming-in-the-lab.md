@@ -32,3 +32,14 @@ a67ce861 against 2265124f, in the same way on another such machine, but with the
 | a67ce861; 0.87 cores were stolen in its second | 0.924, 0.924, 0.924 | 401, 433, 387 | 495, 575, 485 | 23.1, 23.3, 21.7 | 326, 329, 328 |
 
 So the shorter delays above did not repeat, and the costs did.
+
+## With feature level 5
+
+`five-continents`, seed 2, 20 s and then 70 s measured, three runs each in turn, on a virtual machine of 32 cores. All were valid, and none had a violation. The first run of 2265124f lost 2.4 cores to its host.
+
+| | share | p50, ms | p99, ms | core-s a GB | all replica stores at 40 and 100 s, GB |
+| --- | --- | --- | --- | --- | --- |
+| 2265124f | 0.925 to 0.928 | 400 to 460 | 476 to 664 | 19.3 to 22.0 | 21 to 26, and 63 to 66 |
+| 262f7eae | 0.924 | 381 to 388 | 470 to 488 | 21.2 to 22.7 | 20 to 24, and 25 to 26 |
+
+The lower share and the higher cost are as before, and still not traced. The stores gain 1 to 5 GB in that last minute, so a flat level is not proven.

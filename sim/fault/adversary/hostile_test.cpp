@@ -20,13 +20,9 @@ Setup setup_with_one_strong_member(std::size_t members = 5) {
   return setup;
 }
 
-// The members that an honest one charges with something, after load has gone through despite the vice.
+// The members that an honest one charges with something.
 template <typename Charge>
-std::set<MemberId> accused_of(Vice vice, Charge charge, const Setup& setup = setup_with_one_strong_member()) {
-  TestWorld world{setup};
-  world.saboteur.corrupt(kCulprit, vice, 1);
-  world.save(kOrigin, 400, 5s);
-  world.settle();
+std::set<MemberId> accused_in(TestWorld& world, Charge charge) {
   std::set<MemberId> accused;
   for (const MemberId member : world.members()) {
     for (const MemberStatus& other : world.machine(member).status().multicast.members) {
@@ -36,8 +32,34 @@ std::set<MemberId> accused_of(Vice vice, Charge charge, const Setup& setup = set
   return accused;
 }
 
+void pass_load_despite(TestWorld& world, Vice vice) {
+  world.saboteur.corrupt(kCulprit, vice, 1);
+  world.save(kOrigin, 400, 5s);
+  world.settle();
+}
+
+template <typename Charge>
+std::set<MemberId> accused_of(Vice vice, Charge charge, const Setup& setup = setup_with_one_strong_member()) {
+  TestWorld world{setup};
+  pass_load_despite(world, vice);
+  return accused_in(world, charge);
+}
+
+// A false relay is no proof, since the origin may have lied. A false repair is, so a member must need one.
 TEST(HostileMember, IsNamedForAltering) {
-  EXPECT_EQ(accused_of(Vice::kAlters, &MemberStatus::altered_chunks), std::set{kCulprit});
+  fault::Setup setup = setup_with_one_strong_member();
+  setup.sites[index_of(kCulprit)].distance = 0s;
+  TestWorld world{setup};
+  world.faults.kill(kPeer, 5s);
+  pass_load_despite(world, Vice::kAlters);
+  EXPECT_EQ(accused_in(world, &MemberStatus::altered_chunks), std::set{kCulprit});
+}
+
+TEST(HostileMember, IsChargedWithWhatItAltersAsARelay) {
+  TestWorld world{setup_with_one_strong_member()};
+  pass_load_despite(world, Vice::kAlters);
+  EXPECT_EQ(accused_in(world, &MemberStatus::false_chunks), std::set{kCulprit});
+  EXPECT_TRUE(std::ranges::includes(std::set{kCulprit}, accused_in(world, &MemberStatus::altered_chunks)));
 }
 
 // Once it was asked first after every pause, so that a member that had fallen behind never caught up.
