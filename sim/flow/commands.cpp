@@ -23,7 +23,8 @@ struct Request {
   double load = 1;
   double cores = Options{}.cores;
   std::pair<double, double> halved_s;
-  double crowded_ms = 0, stalls_ms = 0;
+  double crowded_ms = 0, stalls_ms = 0, period_ms = 100;
+  std::set<std::size_t> late;
   std::size_t threads = std::max(1U, std::thread::hardware_concurrency() / 2);
   bool direct = false, tentative = false, json = false, trace = false, sites = false, print = false;
   bool wide = false, policed = false, ordered = false;
@@ -39,13 +40,16 @@ scenario::Scenario adjust(scenario::Scenario scenario, const Request& request) {
 }
 
 Options options_of(const Request& request, std::size_t threads) {
+  if (request.stalls_ms >= request.period_ms)
+    throw CLI::ValidationError{"--stalls", "must be shorter than --period"};
   return {.threads = threads,
           .relaying = !request.direct,
           .cores = request.cores,
           .halved_from = from_seconds(request.halved_s.first),
           .halved_until = from_seconds(request.halved_s.second),
           .crowded = from_seconds(request.crowded_ms / 1000),
-          .stalls = {from_seconds(request.stalls_ms / 1000)},
+          .stalls = {from_seconds(request.stalls_ms / 1000), from_seconds(request.period_ms / 1000)},
+          .late = request.late,
           .reads_committed = !request.tentative,
           .is_ordered = request.ordered};
 }
@@ -132,8 +136,11 @@ void add_common_options(CLI::App& command, Request& request) {
       ->check(CLI::NonNegativeNumber);
   command
       .add_option("--stalls", request.stalls_ms,
-                  "Stop each node for so many milliseconds in every 100, at random")
-      ->check(CLI::Range(0, 99));
+                  "Stop each node for so many milliseconds in every period, at random")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--period", request.period_ms, "Of the stalls, in ms; default 100")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--late", request.late, "Stop only the nodes of these sites")->delimiter(',');
   command.add_option("--threads", request.threads, "Changes the speed, never the result")
       ->check(CLI::PositiveNumber);
   // Gains only a baseline. Off, since in the lab's `five-continents` the worst origin then had 0.16 of its

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cmath>
+#include <set>
 
 #include "base/random.h"
 #include "base/time.h"
@@ -29,8 +30,9 @@ struct Work {
 class Machine {
  public:
   // `crowded`: what other programs add to the queue, whatever the nodes do.
-  Machine(Duration crowded, scenario::Stalls stalls, std::uint64_t seed)
-      : crowded_{crowded}, stalls_{stalls}, seed_{seed} {}
+  // `late`: the only sites that stall, unless it is empty.
+  Machine(Duration crowded, scenario::Stalls stalls, std::set<std::size_t> late, std::uint64_t seed)
+      : crowded_{crowded}, stalls_{stalls}, late_{std::move(late)}, seed_{seed} {}
 
   // Between windows. `used`: by all nodes, in the one that has ended.
   void end_window(Duration window, Duration used, double cores) {
@@ -40,13 +42,15 @@ class Machine {
   Duration runs_at(std::size_t site, Duration now, Random& random) const {
     if (const Duration mean = queue_ + crowded_; mean > 0s)
       now += scaled(mean, -std::log1p(-random.fraction()));
-    const Duration stall = stalls_.happen() ? stalls_.begin(seed_, site, now) : Duration::max();
+    if (!stalls_.happen() || !(late_.empty() || late_.contains(site))) return now;
+    const Duration stall = stalls_.begin(seed_, site, now);
     return stall <= now ? stall + stalls_.length : now;
   }
 
  private:
   Duration crowded_, queue_{};
   scenario::Stalls stalls_;
+  std::set<std::size_t> late_;
   std::uint64_t seed_;
 };
 

@@ -49,7 +49,7 @@ Record play(const scenario::Scenario& scenario, const Options& options) {
               scenario.turning_points(),
               sample_times_of(scenario),
               Core{sites, workers, std::clamp(scenario.round_trip_min() / 2, kWindowMin, kWindowMax)},
-              Machine{options.crowded, options.stalls, scenario.seed},
+              Machine{options.crowded, options.stalls, options.late, scenario.seed},
               options.reads_committed,
               options.is_ordered};
   const std::size_t entries_max =

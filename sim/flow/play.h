@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <set>
 
 #include "scenario/stalls.h"
 #include "sim/flow/record.h"
@@ -15,6 +16,7 @@ struct Options {
   Duration halved_from{}, halved_until{};                  // when they get only half of those
   Duration crowded{};  // the mean wait for a core that other programs cause
   scenario::Stalls stalls;
+  std::set<std::size_t> late;  // the only sites that stall, unless it is empty
   Duration drain_max = 30s;
   bool reads_committed = false;  // otherwise a block counts once it is stored, and only voters await votes
   bool is_ordered = false;       // the voters agree on one order, and subscribers read that
