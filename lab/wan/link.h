@@ -24,14 +24,20 @@ class alignas(64) Link {
   // Takes the segments that fit, cuts the others off `packet`, and says when the last will have left.
   // The packet came between `earliest` and `now`. The wire may be used from the former, so that a packet
   // that was noticed late leaves no queue behind that a real link would not have had.
+  // One that the real network has held up comes with an earlier `now` than the last. It gets the time that
+  // the wire has lately left unused.
   std::optional<Instant> admit(Packet& packet, Instant earliest, Instant now);
 
  private:
+  void count(const Packet& packet);
+
   std::atomic<Rate> rate_;
   Duration buffer_;
   std::size_t buffer_bytes_min_;
   // Apart from the rate, which every sender to the site reads.
   alignas(64) Instant free_at_ = kLongAgo;
+  Instant now_ = kLongAgo;  // the latest so far
+  Duration unused_{};       // of the wire's time, lately
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> packets_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;

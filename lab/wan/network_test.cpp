@@ -109,6 +109,25 @@ TEST(Network, SendersShareADownlink) {
   EXPECT_NEAR(trial.arrivals().back(), 140, 0.01);
 }
 
+// The second sender's host is late, so its flights come here only after later ones of the first.
+std::size_t arrivals_beside_a_late_host(Duration between_packets) {
+  Trial trial{three_sites(kUnlimited, kPacketAMillisecond)};
+  std::size_t arrived = 0;
+  for (const std::size_t from : {0, 1}) {
+    for (Duration at = 0s; at < 2s; at += between_packets) trial.send(1, from, 2, at);
+    arrived += trial.arrivals().size();
+  }
+  return arrived;
+}
+
+TEST(Network, ADownlinkWithRoomDropsNothingThatTheRealNetworkHeldUp) {
+  EXPECT_EQ(arrivals_beside_a_late_host(4ms), 1000U);
+}
+
+TEST(Network, AFullDownlinkStillDropsWhatTheRealNetworkHeldUp) {
+  EXPECT_LT(arrivals_beside_a_late_host(1ms), 2200U);
+}
+
 TEST(Network, SegmentsAreLostOneByOne) {
   Topology topology = three_sites(kUnlimited, kUnlimited);
   topology.loss = 0.01;
