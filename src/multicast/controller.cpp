@@ -3,6 +3,8 @@
 #include "multicast/planning/survey.h"
 #include "multicast/repair/laggards.h"
 
+#include "base/trial.h"
+
 namespace tallyrun::multicast {
 
 void Controller::poll(Instant now) {

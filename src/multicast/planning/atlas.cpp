@@ -2,6 +2,8 @@
 
 #include "multicast/members/hubs.h"
 
+#include "base/trial.h"
+
 namespace tallyrun::multicast {
 namespace {
 
