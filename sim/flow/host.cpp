@@ -4,8 +4,6 @@
 
 #include "engine/memory_limit.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::sim::flow {
 namespace {
 
@@ -104,7 +102,6 @@ void Host::wake(Duration now) {
   }
   has_core_ = false;
   Node& node = *node_;
-  probe_epoch = node.epoch.time_since_epoch();
   Work work;
   port_.leave_unread(kSocketBytes, now);
   std::optional<std::uint32_t> sender;

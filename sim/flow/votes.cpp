@@ -3,8 +3,6 @@
 #include "custody/state/periods.h"
 #include "scenario/voters.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::sim::flow {
 namespace {
 
@@ -107,7 +105,6 @@ void Votes::deliver(std::size_t origin, Duration now) {
        waiting.pop_front()) {
     times.push_back(std::max(now, waiting.front()));
     ++blocks_committed_;
-    probe('C', member_at(site_), member_at(origin), 0, times.size(), 0, 0, Instant{times.back() + probe_epoch});
   }
 }
 

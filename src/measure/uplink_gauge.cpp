@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace tallyrun::measure {
 namespace {
 
@@ -21,8 +19,8 @@ double UplinkGauge::Round::shared_loss() const {
   return answered == 1 ? lost : of_the_others + std::min(lost_most, kLossLeadMax * of_the_others);
 }
 
-void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now, Duration time_lost) {
-  open_.push_back({now, bytes_sent, std::move(probe_peers), time_lost});
+void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now) {
+  open_.push_back({now, bytes_sent, std::move(probe_peers)});
 }
 
 void UplinkGauge::on_sent(Instant now) {
@@ -64,7 +62,6 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     if (round.answered > 1) spread_ += (round.queue_next - round.queue - spread_) / kSpreadMemory;
     const std::optional<Round> before = std::exchange(last_, round);
     if (!before) continue;
-    was_let_down_ = round.time_lost > before->time_lost;
     return LinkSample{(round.sent + round.queue) - (before->sent + before->queue), round.queue,
                       static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
                       round.shared_loss()};

@@ -14,7 +14,7 @@ namespace tallyrun::measure {
 class UplinkGauge {
  public:
   // `bytes_sent`: on the uplink in all, up to these probes.
-  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now, Duration time_lost = {});
+  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now);
   // A probe bears the time at which it was written, but a thread that loses its core sends it later.
   void on_sent(Instant now);
   // Each peer that was asked counts once.
@@ -33,7 +33,6 @@ class UplinkGauge {
     Instant sent;
     std::uint64_t bytes_sent = 0;
     std::vector<MemberId> awaited;
-    Duration time_lost{};
     std::size_t answered = 0;
     std::size_t lossy = 0;
     Duration queue = Duration::max(), queue_next = Duration::max();
@@ -48,8 +47,6 @@ class UplinkGauge {
   std::deque<Round> open_;
   std::optional<Round> last_;
   Duration spread_{};
- public:
-  bool was_let_down_ = false;
 };
 
 }  // namespace tallyrun::measure

@@ -3,8 +3,6 @@
 #include "multicast/planning/survey.h"
 #include "multicast/repair/laggards.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 
 void Controller::poll(Instant now) {

@@ -2,8 +2,6 @@
 
 #include "base/overloaded.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 
 void Demultiplexer::on_datagram(const Arrival& arrival, Instant now) {
@@ -44,7 +42,6 @@ void Demultiplexer::on_burst(const Burst& burst, Instant now) {
 void Demultiplexer::count(const Arrivals& arrivals, Instant now) {
   controller_.notice_stall(now);
   for (const Instant arrived : {arrivals.first_at, arrivals.last_at}) parts_.host.on_datagram(arrived, now);
-  parts_.uplink.on_datagram(arrivals.first_at);
   parts_.mtu_discovery.on_datagrams(arrivals);
   parts_.links.on_datagrams(parts_.context.peer(arrivals.from), arrivals);
 }
@@ -93,11 +90,7 @@ void Demultiplexer::on_chunks(MemberId from, const ChunkRun& run, Instant arrive
   }
   if (is_parity(run.offset)) return parts_.parity.on_parity(run, now);
   if (context_.knows(run.origin)) parts_.planner.on_stream_bytes(run.origin, run.bytes.size());
-  const auto whole = [&] { return context_.knows(run.origin) ? parts_.reassembler.stream(run.origin).inflow.gaps().first_missing() : 0; };
-  const Offset before = whole();
   parts_.reassembler.on_chunk(from, run, now);
-  if (whole() != before) probe(run.leg == Leg::kFanOut ? 'W' : run.leg == Leg::kFirstHop ? 'w' : 'X', context_.self(), run.origin, before, whole(), index_of(from), (now - arrived) / 1us, now);
-  if (run.leg == Leg::kFirstHop) probe('R', context_.self(), run.origin, run.offset, run.range().end, 0, (now - arrived) / 1us, now);
   parts_.parity.on_stream_bytes(run, now);
 }
 

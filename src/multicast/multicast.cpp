@@ -2,8 +2,6 @@
 
 #include "multicast/demultiplexer.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 
 Multicast::Multicast(const Settings& settings, Group group, std::uint64_t seed, Instant now)
@@ -31,7 +29,6 @@ Actions Multicast::poll(Instant now) {
   Parts& parts = *parts_;
   controller_->notice_stall(now);
   demultiplexer_->flush(now);
-  parts.uplink.count_lost(now);
   controller_->poll(now);
   parts.heartbeats.poll(now);
   parts.vote_sender.poll(now);
@@ -81,7 +78,6 @@ void Multicast::suspend(MemberId origin) {
 void Multicast::accept(MemberId origin, Offset end, Instant now) {
   if (!parts_->reassembler.has_stream(origin)) return;
   const Inflow::Verdict verdict = parts_->reassembler.accept(origin, end, now);
-  probe('S', parts_->context.self(), origin, 0, end, 0, 0, now);
   if (verdict.bytes > 0) parts_->host.on_stored(verdict.bytes, verdict.waited, now);
 }
 
@@ -138,7 +134,6 @@ void Multicast::publish(Slice block, Instant now) {
   const MemberId self = parts_->context.self();
   const Offset offset = parts_->reassembler.stream(self).inflow.accepted();
   parts_->reassembler.seek(self, offset + block.size(), false, now);
-  probe('P', self, self, offset, offset + block.size(), 0, 0, now);
   parts_->dispatcher.publish(offset, std::move(block), now);
 }
 

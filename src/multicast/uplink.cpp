@@ -2,8 +2,6 @@
 
 #include "multicast/repair/holders.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -12,17 +10,10 @@ constexpr Duration kCredit = 3ms;
 
 }  // namespace
 
-void Uplink::count_lost(Instant now) {
-  const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
-  Instant due = std::exchange(woken_, kNever);
-  if (!TRIAL("W", 0)) due = kNever;
-  if (has_backlog_) due = kLongAgo;
-  if (due != kNever)
-    outbox_.counters.uplink_time_lost += std::max<Duration>(context_.waking_time_since(std::max(due, pacer_.clear_at()), now) - credit, 0s);
-}
-
 void Uplink::poll(Rate rate, Instant now) {
   const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
+  if (has_backlog_)
+    outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
   const Duration queue_target = context_.timing.relay_queue_target() + context_.timing.step_of_hubs;

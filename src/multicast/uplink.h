@@ -22,9 +22,6 @@ class Uplink {
         mtus_{mtus},
         votes_{votes} {}
 
-  Instant woken_ = kNever, counted_ = kLongAgo;
-  void on_datagram(Instant arrived) { woken_ = std::min(woken_, arrived + context_.timing.host.gather); }
-  void count_lost(Instant now);
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
 

@@ -1,7 +1,5 @@
 #include "custody/committing/commits.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::custody {
 namespace {
 
@@ -197,7 +195,6 @@ void Commits::on_written(MemberId origin, const ledger::Tip& tip) {
 }
 
 void Commits::publish(MemberId origin, const ledger::Tip& tip) {
-  probe('C', context_.self, origin, 0, tip.height, 0, 0, std::chrono::steady_clock::now());
   points_[origin] = tip;
   moved_.push_back(origin);
   feed_.commit(origin, tip);

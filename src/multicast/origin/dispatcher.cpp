@@ -2,8 +2,6 @@
 
 #include "multicast/wire/parity.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -224,7 +222,6 @@ std::optional<Train> Dispatcher::next_train(Instant now) {
     }
     auto [relay, piece] = assign();
     pacer_.charge(static_cast<double>(piece.bytes.size()), now);
-    probe('H', context_.self(), context_.self(), piece.offset, piece.offset + piece.bytes.size(), index_of(relay), piece.relays_tried, now);
     if (!is_parity(piece.offset))
       audit_.on_assigned(relay, {piece.offset, piece.offset + piece.bytes.size()}, now);
     if (relay != context_.self()) return first_hop(relay, std::move(piece), now);

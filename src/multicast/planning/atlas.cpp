@@ -2,8 +2,6 @@
 
 #include "multicast/members/hubs.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -72,8 +70,7 @@ Leeway HostController::leeway_for(bool shallow) const {
 
   const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax);
   const Duration ahead = timing.sending_ahead_max(shallow);
-  const Duration shared = TRIAL("TU", 0) ? std::min(worst, 2 * timing.lateness_of_hubs) : worst;
-  const Duration wanted = scaled(timing.turn_usual(), stretch_for(from_shortage(shared), kTurnStretchMax));
+  const Duration wanted = scaled(timing.turn_usual(), stretch_for(from_shortage(worst), kTurnStretchMax));
   const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
   const Duration trickle = std::min(scaled(own.is_hub() ? kGatherEachAtHub : kGatherEachElsewhere, members),
                                     timing.gather_max(own.is_hub()));
@@ -135,7 +132,7 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // The reported use is an average, which lies far below the truth just after the load or the limit has
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
-  output_.follow({span, TRIAL("H", 0) == 2 || (TRIAL("H", 0) == 1 && timing.lateness_of_hubs <= Timing::lateness_usual())  || (TRIAL("H", 0) == 3 && timing.lateness_of_hubs <= standing / 2) ? backlog : standing, sent, std::min(output_.rate(), sent * kAboveUse)},
+  output_.follow({span, standing, sent, std::min(output_.rate(), sent * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.

@@ -2,8 +2,6 @@
 
 #include "multicast/members/hubs.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -59,7 +57,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
               probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max(),
           .paths_to_convince = std::min(context_.neighbours.size(), kUplinkPathsToConvince),
           .loss_other_way = downlink_.loss(),
-          .pace_kept = TRIAL("K", 0) ? 1 : pace_kept()};
+          .pace_kept = pace_kept()};
 }
 
 // The pacer makes up for only a part of a late turn. While chunks wait, what it leaves unused is no idleness.
@@ -174,9 +172,8 @@ void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.afterma
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
-    judge_buffer(*sample, now);
-    if (TRIAL("A", 0) && uplink_gauge_.was_let_down_ && sample->datagrams_lost == 0 && sample->queue <= context_.timing.host.turn + 3ms + context_.timing.host.uplink_slack + context_.timing.link_queue_tolerated()) continue;
     sample->all_paths = std::exchange(uplink_losses_, {});
+    judge_buffer(*sample, now);
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
@@ -193,7 +190,7 @@ void Links::send_probes(Instant now) {
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now, outbox_.counters.uplink_time_lost);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
@@ -261,7 +258,7 @@ void Links::take_figures(Instant now) {
       .uplink_used = sent_.rate(now),
       .downlink = downlink_.steady(),
       .downlink_used = received_.rate(now),
-      .output = std::max(uplink * (1 - TRIAL("B", 0) * std::min(part_of_time_lost_, 0.9)) - reserved_.rate(now), uplink / kOutputDivisorMax) * context_.efficiency(),
+      .output = std::max(uplink - reserved_.rate(now), uplink / kOutputDivisorMax) * context_.efficiency(),
       .sees_loss = loss_ambient_ > kLossNoticeable,
       .downlink_congested = now - downlink_.congested_at() < context_.timing.aftermath()};
 }

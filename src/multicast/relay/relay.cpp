@@ -1,7 +1,5 @@
 #include "multicast/relay/relay.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -123,7 +121,6 @@ void Relay::dequeue(const Entry& entry) {
 
 void Relay::begin_round(Instant now) {
   fan_out_.begin_round(queue_, capacity_.bytes_in(context_.timing.fan_out_round()), state(now));
-  for (const Entry& it : fan_out_.chunks()) probe('B', context_.self(), it.origin, it.offset, it.offset + it.bytes.size(), 0, 0, now);
   stated_ = now;
   if (!fan_out_.is_in_round()) end_round(now);
 }

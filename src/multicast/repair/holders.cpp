@@ -1,7 +1,5 @@
 #include "multicast/repair/holders.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -156,7 +154,7 @@ Duration Holders::answer_time(MemberId holder, const Need& need, const Gap& gap,
   const Peer& peer = context_.peer(holder);
   const bool doubtful = (peer.report.catching_up && holder != need.origin) ||
                         is_distrusted(holder, need, now) || peer.core.congested() || holder == gap.asked;
-  return peer.path.round_trip() + scaled(std::max<Duration>(peer.report.lateness - context_.timing.lateness_of_hubs - Timing::lateness_usual(), 0s), TRIAL("E", 0)) + backlog(holder, now) + (doubtful ? context_.timing.doubt_penalty() : 0s);
+  return peer.path.round_trip() + backlog(holder, now) + (doubtful ? context_.timing.doubt_penalty() : 0s);
 }
 
 std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Instant now) const {
