@@ -105,7 +105,7 @@ void Capacity::on_sample(LinkSample sample, Tuning tuning, Instant now) {
   if (drain_) end_drain(tuning);
   detector_.learn_ambient_loss();
   cross_traffic_.on_clear(steady(), sample.span);
-  if (starting_) return suppose(detector_.use() * (tuning.startup_gain / tuning.pace_kept));
+  if (starting_) return suppose(detector_.use() * tuning.startup_gain);
   climb(sample, tuning, now);
 }
 
@@ -274,7 +274,7 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
       is_risky && rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
   const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
-  if (used < rate_ * (1 - unused_max) * tuning.pace_kept) return drift_back(seconds, now);
+  if (used < rate_ * (1 - unused_max)) return drift_back(seconds, now);
 
   rate_ = std::min(rate_ * (1 + growth(to_seconds(tuning.reaction)) * seconds), kUnlimited);
 }

@@ -58,7 +58,7 @@ class Bottleneck {
   static constexpr double kDatagramBytes = 1500;
 
   LinkSample carry() {
-    const double sent = std::min(estimate.rate() * tuning.pace_kept, demand).bytes_in(kStep);
+    const double sent = std::min(estimate.rate(), demand).bytes_in(kStep);
     const double served = std::min(queued_ + sent, capacity.bytes_in(kStep));
     const double dropped = std::max(0.0, queued_ + sent - served - capacity.bytes_in(buffer));
     queued_ += sent - served - dropped;
@@ -291,15 +291,6 @@ TEST(Capacity, RemembersAPolicersLimitAndStillFollowsItsRise) {
   link.capacity = kLink * 3;
   link.run(25s);
   EXPECT_GT(link.run(10s).share, 0.95);
-}
-
-TEST(Capacity, IsFoundByALateHostThatSendsOnlyHalfOfItsRate) {
-  for (const Rate hint : {Rate{}, kLink / 10}) {
-    Bottleneck link{hint};
-    link.tuning.pace_kept = 0.5;
-    link.run(8s);
-    EXPECT_GT(link.estimate.steady(), kLink * 0.9);
-  }
 }
 
 TEST(Capacity, KeepsItsPartBesideAQueueThatNeverDrains) {

@@ -32,6 +32,7 @@ struct LinkSample {
   double datagrams_lost = 0;
   // Of an uplink, those two count only the probe peers' paths. This is far more, but up to a heartbeat older.
   Losses all_paths;
+  Duration time_lost{};  // in which a late host left its uplink without work
 
   void append(const LinkSample& next) {
     span += next.span;
@@ -63,7 +64,6 @@ struct LinkTuning {
   Duration queue_elsewhere{};             // so long a one may stand on all the senders' uplinks at once
   std::size_t paths_to_convince = 0;      // loss on fewer may be their fault, or their members' pretence
   double loss_other_way = 1;              // of all that goes the opposite way over the same paths
-  double pace_kept = 1;  // the part of its rate that a late host sends, though it has more to send
 };
 
 }  // namespace tallyrun::measure

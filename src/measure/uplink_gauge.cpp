@@ -19,8 +19,9 @@ double UplinkGauge::Round::shared_loss() const {
   return answered == 1 ? lost : of_the_others + std::min(lost_most, kLossLeadMax * of_the_others);
 }
 
-void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now) {
-  open_.push_back({now, bytes_sent, std::move(probe_peers)});
+void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
+                            Duration time_lost) {
+  open_.push_back({now, bytes_sent, time_lost, std::move(probe_peers)});
 }
 
 void UplinkGauge::on_sent(Instant now) {
@@ -62,9 +63,12 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     if (round.answered > 1) spread_ += (round.queue_next - round.queue - spread_) / kSpreadMemory;
     const std::optional<Round> before = std::exchange(last_, round);
     if (!before) continue;
-    return LinkSample{(round.sent + round.queue) - (before->sent + before->queue), round.queue,
-                      static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
-                      round.shared_loss()};
+    return LinkSample{.span = (round.sent + round.queue) - (before->sent + before->queue),
+                      .queue = round.queue,
+                      .bytes = static_cast<double>(round.bytes_sent - before->bytes_sent),
+                      .datagrams_received = round.received,
+                      .datagrams_lost = round.shared_loss(),
+                      .time_lost = round.time_lost - before->time_lost};
   }
   return std::nullopt;
 }

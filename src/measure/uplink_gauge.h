@@ -13,8 +13,9 @@ namespace tallyrun::measure {
 
 class UplinkGauge {
  public:
-  // `bytes_sent`: on the uplink in all, up to these probes.
-  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now);
+  // `bytes_sent` and `time_lost`: on the uplink in all, up to these probes.
+  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
+                 Duration time_lost = {});
   // A probe bears the time at which it was written, but a thread that loses its core sends it later.
   void on_sent(Instant now);
   // Each peer that was asked counts once.
@@ -32,6 +33,7 @@ class UplinkGauge {
   struct Round {
     Instant sent;
     std::uint64_t bytes_sent = 0;
+    Duration time_lost{};
     std::vector<MemberId> awaited;
     std::size_t answered = 0;
     std::size_t lossy = 0;

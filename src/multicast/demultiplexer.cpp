@@ -42,6 +42,7 @@ void Demultiplexer::on_burst(const Burst& burst, Instant now) {
 void Demultiplexer::count(const Arrivals& arrivals, Instant now) {
   controller_.notice_stall(now);
   for (const Instant arrived : {arrivals.first_at, arrivals.last_at}) parts_.host.on_datagram(arrived, now);
+  parts_.uplink.on_datagram(arrivals.first_at);
   parts_.mtu_discovery.on_datagrams(arrivals);
   parts_.links.on_datagrams(parts_.context.peer(arrivals.from), arrivals);
 }

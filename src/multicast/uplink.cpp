@@ -3,17 +3,21 @@
 #include "multicast/repair/holders.h"
 
 namespace tallyrun::multicast {
-namespace {
 
-// How late a turn may be without leaving the link idle. Making up for it queues as much in the link.
-constexpr Duration kCredit = 3ms;
+// It may bring work. A relay whose queue is short has most of its work waiting in the socket.
+void Uplink::on_datagram(Instant arrived) {
+  wanted_since_ = std::min(wanted_since_, arrived + context_.timing.host.gather);
+}
 
-}  // namespace
+// A lone pause is no habit of the host, and does not count.
+void Uplink::count_time_lost(Instant now) {
+  const Instant idle_since = std::min(now, std::max(wanted_since_, pacer_.clear_at()));
+  outbox_.counters.uplink_time_lost +=
+      std::max<Duration>(context_.waking_time_since(idle_since, now) - context_.timing.uplink_credit(), 0s);
+}
 
 void Uplink::poll(Rate rate, Instant now) {
-  const Duration credit = context_.timing.host.turn + kCredit + context_.timing.host.uplink_slack;
-  if (has_backlog_)
-    outbox_.counters.uplink_time_lost += std::max<Duration>(now - credit - pacer_.clear_at(), 0s);
+  const Duration credit = context_.timing.uplink_credit();
   pacer_.set_rate(rate, credit, now);
   repair_share_.set_rate(rate * kRepairShare, credit, now);
   const Duration queue_target = context_.timing.relay_queue_target() + context_.timing.step_of_hubs;
@@ -22,7 +26,8 @@ void Uplink::poll(Rate rate, Instant now) {
   control_share_.set_rate(rate / 2, context_.timing.heartbeat, now);
   send_control(now);
   while (pacer_.debt(now) <= 0 && send_data(now)) continue;
-  has_backlog_ = relay_.has_train() || repairs_.has_train() || dispatcher_.train_due() <= now;
+  const bool has_backlog = relay_.has_train() || repairs_.has_train() || dispatcher_.train_due() <= now;
+  wanted_since_ = has_backlog ? now : kNever;
 }
 
 void Uplink::send_control(Instant now) {

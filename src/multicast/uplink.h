@@ -22,6 +22,9 @@ class Uplink {
         mtus_{mtus},
         votes_{votes} {}
 
+  void on_datagram(Instant arrived);
+  // Once before each poll, and before the probes of that turn are written.
+  void count_time_lost(Instant now);
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
 
@@ -45,8 +48,8 @@ class Uplink {
   Pacer repair_share_;
   LaggardsShare laggards_share_;
   Pacer control_share_;
-  bool has_backlog_ = false;    // the last poll left data waiting for the pacer
-  double lead_over_round_ = 0;  // since it was due: the weighted bytes of first hops, less its own
+  Instant wanted_since_ = kNever;  // the next poll, by data or by a datagram
+  double lead_over_round_ = 0;     // since it was due: the weighted bytes of first hops, less its own
 };
 
 }  // namespace tallyrun::multicast

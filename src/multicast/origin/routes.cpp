@@ -121,7 +121,8 @@ void Routes::hear(MemberId relay, Instant now) {
   const bool counts_votes = index_of(relay) < context_.to_commit.size();
   const Duration onward = std::max((is_own ? own : peer.report).round_trip_farthest / 2,
                                    counts_votes ? context_.to_commit[index_of(relay)] : 0s);
-  route.way = round_trip / 2 + onward + route.step;
+  route.way =
+      round_trip / 2 + onward + route.step + timing.wait_unusual((is_own ? own : peer.report).lateness);
   route.detour = std::max<Duration>(route.way - timing.way_usual(counts_votes), 0s);
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);

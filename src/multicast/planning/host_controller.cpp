@@ -132,7 +132,9 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // The reported use is an average, which lies far below the truth just after the load or the limit has
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
-  output_.follow({span, standing, sent, std::min(output_.rate(), sent * kAboveUse)},
+  // Nor does it cure a wait for a core that most hubs do not share.
+  const bool is_shared = timing.lateness_of_hubs > standing / 2;
+  output_.follow({span, is_shared ? standing : backlog, sent, std::min(output_.rate(), sent * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.

@@ -19,7 +19,7 @@ constexpr int kJitterPerSpread = 6;
 // A few relays may get nearly all that we send, but a full downlink drops something of most senders.
 constexpr std::size_t kUplinkPathsToConvince = 2, kDownlinkPathsToConvince = 32;
 constexpr double kCautiousPart = 0.65;   // of the first, rough reading of an uplink that has collapsed
-constexpr double kOutputDivisorMax = 4;  // control and repairs never take all of the uplink out of the plan
+constexpr double kOutputDivisorMax = 4;  // control, repairs and a late host never take all of the uplink
 // From this loss on, relays announce what they have sent, so that receivers ask at once for what they lack.
 constexpr double kLossNoticeable = 2e-5;
 constexpr double kOvertakenNoticeable = 0.005;  // below it, fetching them again costs little
@@ -56,17 +56,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
           .jitter_max =
               probe_peers_.chosen().size() > 1 ? kJitterPerSpread * uplink_gauge_.spread() : Duration::max(),
           .paths_to_convince = std::min(context_.neighbours.size(), kUplinkPathsToConvince),
-          .loss_other_way = downlink_.loss(),
-          .pace_kept = pace_kept()};
-}
-
-// The pacer makes up for only a part of a late turn. While chunks wait, what it leaves unused is no idleness.
-// Long waits may be rare, so the time that it has really lost bounds that.
-double Links::pace_kept() const {
-  constexpr double kLeast = 0.3;
-  constexpr double kUnusedPerLost = 2;  // the pacer cannot count what waited in the socket
-  return std::max({kLeast, 1 - kUnusedPerLost * part_of_time_lost_,
-                   1 / (1 + ratio(context_.timing.host.lateness, Timing::lateness_tolerated()))});
+          .loss_other_way = downlink_.loss()};
 }
 
 // The downlink is steered only loosely: our report has to reach the origins, and their new rates us.
@@ -167,13 +157,23 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
   if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
 }
 
+// While a host stands still its link runs dry, and a burst then refills it. Such a sample shows neither the
+// use nor the queue that the rate would cause, so the link is judged by the time in between. See
+// journal/a-late-member.md.
+bool Links::shows_only_the_host(const measure::LinkSample& sample) const {
+  const Timing& timing = context_.timing;
+  return sample.time_lost > 0s && sample.datagrams_lost == 0 &&
+         sample.queue <= timing.uplink_credit() + timing.link_queue_tolerated();
+}
+
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
 
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
-    sample->all_paths = std::exchange(uplink_losses_, {});
     judge_buffer(*sample, now);
+    if (shows_only_the_host(*sample)) continue;
+    sample->all_paths = std::exchange(uplink_losses_, {});
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
@@ -190,13 +190,15 @@ void Links::send_probes(Instant now) {
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now,
+                          outbox_.counters.uplink_time_lost);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
   probe_interval_ = std::clamp((watched / kTrafficPerProbe).time_for(kProbeRoundBytes),
                                context_.timing.probe_interval(), context_.timing.heartbeat);
-  probe_due_ = now + probe_interval_;
+  // A late host sends as many as any other, in the time that it has.
+  probe_due_ = now + scaled(probe_interval_, part_of_time_kept_);
 }
 
 // Just after an overflow we send less than the estimate, since the receipts that tell origins of it must get
@@ -229,7 +231,7 @@ void Links::meter_traffic(Instant now) {
       since(&Counters::bytes_received) * context_.efficiency() - since(&Counters::chunk_bytes_received), now);
   overhead_in_ = overhead_received_.rate(now);
   time_lost_.add_since_last(to_seconds(counters.uplink_time_lost - counted_.uplink_time_lost), now);
-  part_of_time_lost_ = time_lost_.rate(now) / Rate{1};
+  part_of_time_kept_ = std::max(1 - time_lost_.rate(now) / Rate{1}, 1 / kOutputDivisorMax);
   counted_ = counters;
 }
 
@@ -258,7 +260,8 @@ void Links::take_figures(Instant now) {
       .uplink_used = sent_.rate(now),
       .downlink = downlink_.steady(),
       .downlink_used = received_.rate(now),
-      .output = std::max(uplink - reserved_.rate(now), uplink / kOutputDivisorMax) * context_.efficiency(),
+      .output = std::max(uplink * part_of_time_kept_ - reserved_.rate(now), uplink / kOutputDivisorMax) *
+                context_.efficiency(),
       .sees_loss = loss_ambient_ > kLossNoticeable,
       .downlink_congested = now - downlink_.congested_at() < context_.timing.aftermath()};
 }

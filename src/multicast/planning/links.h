@@ -62,7 +62,7 @@ class Links {
  private:
   measure::Capacity::Tuning uplink_tuning() const;
   measure::Capacity::Tuning downlink_tuning() const;
-  double pace_kept() const;
+  bool shows_only_the_host(const measure::LinkSample& sample) const;
   void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
   void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
@@ -92,7 +92,7 @@ class Links {
   measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s}, overtaken_{5s};
   measure::Meter overhead_received_{2s};
   measure::Meter time_lost_{1s};  // by the pacer, in seconds
-  double part_of_time_lost_ = 0;
+  double part_of_time_kept_ = 1;
   Rate overhead_in_;  // control, and the headers of datagrams that are not full
   std::uint64_t datagrams_received_ = 0, datagrams_overtaken_ = 0;
   std::int64_t datagrams_lost_ = 0;

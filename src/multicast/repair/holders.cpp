@@ -154,7 +154,8 @@ Duration Holders::answer_time(MemberId holder, const Need& need, const Gap& gap,
   const Peer& peer = context_.peer(holder);
   const bool doubtful = (peer.report.catching_up && holder != need.origin) ||
                         is_distrusted(holder, need, now) || peer.core.congested() || holder == gap.asked;
-  return peer.path.round_trip() + backlog(holder, now) + (doubtful ? context_.timing.doubt_penalty() : 0s);
+  return peer.path.round_trip() + context_.timing.wait_unusual(peer.report.lateness) + backlog(holder, now) +
+         (doubtful ? context_.timing.doubt_penalty() : 0s);
 }
 
 std::optional<MemberId> Holders::nearest(const Need& need, const Gap& gap, Instant now) const {

@@ -60,6 +60,12 @@ struct Timing {
   static Duration lateness_harmful() { return 8 * lateness_usual(); }  // all that the promise can spare
   static Duration storing_usual() { return 5 * lateness_usual(); }     // of a large block, on any host
   Duration turn_usual() const { return std::max(trips(1, 100), kTurnMin); }
+  // How late a turn may be without leaving the link idle. Making up for it queues as much in the link.
+  Duration uplink_credit() const { return host.turn + 3ms + host.uplink_slack; }
+  // How much longer than elsewhere a datagram may wait at a member that reports this lateness.
+  Duration wait_unusual(Duration peers_lateness) const {
+    return std::max<Duration>(peers_lateness - lateness_of_hubs - lateness_usual(), 0s);
+  }
   Duration sending_ahead_max(bool shallow) const { return shallow ? turn_usual() : trips(1, 14); }
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
 

@@ -1,0 +1,61 @@
+// A few members' hosts stand still for much of the time, and the others must not pay for it.
+#include <gtest/gtest.h>
+
+#include "scenario/parse.h"
+#include "sim/flow/play.h"
+#include "sim/flow/score.h"
+
+namespace tallyrun::sim::flow {
+namespace {
+
+// Twelve saturated members. The first of each region is late.
+class LateMembers : public testing::Test {
+ protected:
+  Record play_with(scenario::Stalls stalls) {
+    return play(network, {.threads = 2, .stalls = stalls, .late = late, .reads_committed = true});
+  }
+  static const multicast::MemberStatus& last_word(const Record& record, std::size_t site) {
+    return record.sites[site].samples.back().claims.value().self;
+  }
+
+  const std::set<std::size_t> late{0, 6};
+  scenario::Scenario network = scenario::parse(R"(
+      name = "late members"
+      seed = 1
+      warmup_s = 8
+      measure_s = 8
+      network = { regions = ["a", "b"], rtt_ms = [[20, 300], [300, 20]] }
+      load = { batch_bytes = [4000, 16000] }
+      sites = [{ count = 6, region = "a", uplink_mbit = 20, downlink_mbit = 60, offered_mb_s = 0.5 },
+               { count = 6, region = "b", uplink_mbit = 20, downlink_mbit = 60, offered_mb_s = 0.5 }])")
+                                   .value();
+};
+
+// A batch may wait for a stop at its origin or relay, and for another at its reader.
+TEST_F(LateMembers, AddNoMoreThanTwoOfTheirStopsToTheTail) {
+  const double punctual_ms = score(play_with({}))["p99_ms"];
+  for (const scenario::Stalls stalls : {scenario::Stalls{60ms, 100ms}, scenario::Stalls{100ms, 250ms}}) {
+    const Figures figures = score(play_with(stalls));
+    EXPECT_EQ(figures["violations"], 0);
+    EXPECT_LT(figures["p99_ms"], punctual_ms + 2 * to_milliseconds(stalls.length));
+  }
+}
+
+// Without the two uplinks it would be under 0.79.
+TEST_F(LateMembers, StillRelayWhileTheyRun) {
+  EXPECT_GT(score(play_with({30ms, 100ms}))["share_of_optimum"], 0.9);
+}
+
+TEST_F(LateMembers, FindTheirUplinksWhateverWasDeclared) {
+  network.warmup = 20s;
+  for (const double part_declared : {0.0, 0.1, 1.0, 3.0}) {
+    for (const std::size_t site : late)
+      network.sites[site].declared_uplink = network.sites[site].uplink * part_declared;
+    const Record record = play_with({50ms, 100ms});
+    for (const std::size_t site : late)
+      EXPECT_NEAR(last_word(record, site).uplink / network.sites[site].uplink, 1, 0.15) << part_declared;
+  }
+}
+
+}  // namespace
+}  // namespace tallyrun::sim::flow
