@@ -1,5 +1,8 @@
 // A queue on our uplink delays a probe to every peer alike. So we probe a few probe peers at the same
 // moment, and take the least of their delays for the uplink's.
+//
+// While a host stands still its link runs dry, and a burst then refills it. That time is left out of the
+// samples, so that they show the use and the queue that the rate itself causes. See journal/a-late-member.md.
 #pragma once
 
 #include <deque>
@@ -13,9 +16,10 @@ namespace tallyrun::measure {
 
 class UplinkGauge {
  public:
-  // `bytes_sent` and `time_lost`: on the uplink in all, up to these probes.
-  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
-                 Duration time_lost = {});
+  // `bytes_sent`: on the uplink in all, up to these probes.
+  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now);
+  // The host has only now come back, and has left the link without work for so long.
+  void on_time_lost(Duration lost, Instant now);
   // A probe bears the time at which it was written, but a thread that loses its core sends it later.
   void on_sent(Instant now);
   // Each peer that was asked counts once.
@@ -33,8 +37,9 @@ class UplinkGauge {
   struct Round {
     Instant sent;
     std::uint64_t bytes_sent = 0;
-    Duration time_lost{};
     std::vector<MemberId> awaited;
+    Duration time_lost{};  // in all
+    bool ends_stall = false;
     std::size_t answered = 0;
     std::size_t lossy = 0;
     Duration queue = Duration::max(), queue_next = Duration::max();
@@ -48,7 +53,8 @@ class UplinkGauge {
 
   std::deque<Round> open_;
   std::optional<Round> last_;
-  Duration spread_{};
+  Duration spread_{}, time_lost_{};
+  Instant stalled_until_ = kLongAgo;
 };
 
 }  // namespace tallyrun::measure

@@ -157,13 +157,10 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
   if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
 }
 
-// While a host stands still its link runs dry, and a burst then refills it. Such a sample shows neither the
-// use nor the queue that the rate would cause, so the link is judged by the time in between. See
-// journal/a-late-member.md.
-bool Links::shows_only_the_host(const measure::LinkSample& sample) const {
-  const Timing& timing = context_.timing;
-  return sample.time_lost > 0s && sample.datagrams_lost == 0 &&
-         sample.queue <= timing.uplink_credit() + timing.link_queue_tolerated();
+void Links::on_time_lost(Duration lost, Instant now) {
+  if (lost <= 0s) return;
+  outbox_.counters.uplink_time_lost += lost;
+  uplink_gauge_.on_time_lost(lost, now);
 }
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
@@ -171,9 +168,8 @@ void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.afterma
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
-    judge_buffer(*sample, now);
-    if (shows_only_the_host(*sample)) continue;
     sample->all_paths = std::exchange(uplink_losses_, {});
+    judge_buffer(*sample, now);
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())
@@ -190,15 +186,13 @@ void Links::send_probes(Instant now) {
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now,
-                          outbox_.counters.uplink_time_lost);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
   probe_interval_ = std::clamp((watched / kTrafficPerProbe).time_for(kProbeRoundBytes),
                                context_.timing.probe_interval(), context_.timing.heartbeat);
-  // A late host sends as many as any other, in the time that it has.
-  probe_due_ = now + scaled(probe_interval_, part_of_time_kept_);
+  probe_due_ = now + probe_interval_;
 }
 
 // Just after an overflow we send less than the estimate, since the receipts that tell origins of it must get

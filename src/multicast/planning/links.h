@@ -39,6 +39,8 @@ class Links {
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
+  // In which the host has left the uplink idle. It is told before the poll of the same instant.
+  void on_time_lost(Duration lost, Instant now);
   void poll(Instant now);
   Instant next_deadline() const { return probe_due_; }
 
@@ -62,7 +64,6 @@ class Links {
  private:
   measure::Capacity::Tuning uplink_tuning() const;
   measure::Capacity::Tuning downlink_tuning() const;
-  bool shows_only_the_host(const measure::LinkSample& sample) const;
   void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
   void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
