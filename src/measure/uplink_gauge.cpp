@@ -72,6 +72,7 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     // A queue that has outlasted the stall kept the link busy.
     const Duration idle =
         round.ends_stall && round.queue >= kSendingTime ? 0s : round.time_lost - before->time_lost;
+    was_interrupted_ = idle > 0s;
     return LinkSample{(round.sent + round.queue) - (before->sent + before->queue) - idle, round.queue,
                       static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
                       round.shared_loss()};

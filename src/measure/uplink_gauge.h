@@ -26,6 +26,8 @@ class UplinkGauge {
   void on_result(MemberId from, const EchoedProbe& result);
   // The next round that every probe peer has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
+  // The last sample had time left out. Its rate is then the pacer's, whatever the link's is.
+  bool was_interrupted() const { return was_interrupted_; }
   // Gives up on answers that an overflowing uplink has dropped, or they would hold up the news of it.
   void give_up_on_dropped(Duration round_trip, Instant now);
   // When the probes of the last sample left.
@@ -55,6 +57,7 @@ class UplinkGauge {
   std::optional<Round> last_;
   Duration spread_{}, time_lost_{};
   Instant stalled_until_ = kLongAgo;
+  bool was_interrupted_ = false;
 };
 
 }  // namespace tallyrun::measure

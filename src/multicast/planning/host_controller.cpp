@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/trial.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -133,7 +135,7 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
   // Nor does it cure a wait for a core that most hubs do not share.
-  const bool is_shared = timing.lateness_of_hubs > standing / 2;
+  const bool is_shared = !TRIAL("H2", 0) && timing.lateness_of_hubs > standing / 2;
   output_.follow({span, is_shared ? standing : backlog, sent, std::min(output_.rate(), sent * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait

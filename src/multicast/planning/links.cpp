@@ -2,6 +2,8 @@
 
 #include "multicast/members/hubs.h"
 
+#include "base/trial.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -50,7 +52,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = kUplinkUseToClimb,
-          .startup_gain = kUplinkStartupGain,
+          .startup_gain = kUplinkStartupGain / (TRIAL("SG", 0) ? part_of_time_kept_ : 1),
           .bytes_include_lost = true,
           .may_be_shallow = figures_.sees_loss,
           .jitter_max =
@@ -157,6 +159,14 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
   if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
 }
 
+// The capacity is read off a queue, and that takes a sample in which the link was never idle. Unless the link is in
+// trouble, we can wait for one.
+bool Links::would_mislead(const measure::LinkSample& sample) const {
+  const Timing& timing = context_.timing;
+  return uplink_gauge_.was_interrupted() && sample.datagrams_lost == 0 && sample.queue > timing.host.uplink_slack + scaled(timing.link_queue_tolerated(), TRIAL("Q", 0.33)) &&
+         sample.queue <= timing.uplink_credit() + timing.link_queue_tolerated();
+}
+
 void Links::on_time_lost(Duration lost, Instant now) {
   if (lost <= 0s) return;
   outbox_.counters.uplink_time_lost += lost;
@@ -168,8 +178,9 @@ void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.afterma
 void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
-    sample->all_paths = std::exchange(uplink_losses_, {});
     judge_buffer(*sample, now);
+    if (would_mislead(*sample)) continue;
+    sample->all_paths = std::exchange(uplink_losses_, {});
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
     if (sample->queue <= context_.timing.link_queue_tolerated() + uplink_.jitter())

@@ -65,6 +65,7 @@ class Links {
   measure::Capacity::Tuning uplink_tuning() const;
   measure::Capacity::Tuning downlink_tuning() const;
   void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
+  bool would_mislead(const measure::LinkSample& sample) const;
   void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
