@@ -19,13 +19,9 @@ double UplinkGauge::Round::shared_loss() const {
   return answered == 1 ? lost : of_the_others + std::min(lost_most, kLossLeadMax * of_the_others);
 }
 
-void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now) {
-  open_.push_back({now, bytes_sent, std::move(probe_peers), time_lost_, now == stalled_until_});
-}
-
-void UplinkGauge::on_time_lost(Duration lost, Instant now) {
-  time_lost_ += lost;
-  stalled_until_ = now;
+void UplinkGauge::on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
+                            Duration time_lost) {
+  open_.push_back({now, bytes_sent, time_lost, std::move(probe_peers)});
 }
 
 void UplinkGauge::on_sent(Instant now) {
@@ -65,17 +61,14 @@ std::optional<LinkSample> UplinkGauge::poll(Duration patience, Instant now) {
     open_.pop_front();
     if (round.answered == 0) continue;
     if (round.answered > 1) spread_ += (round.queue_next - round.queue - spread_) / kSpreadMemory;
-    // Unless the link is in trouble, these probes found it dry.
-    if (round.ends_stall && round.queue < kSendingTime && !round.has_shared_loss()) continue;
     const std::optional<Round> before = std::exchange(last_, round);
     if (!before) continue;
-    // A queue that has outlasted the stall kept the link busy.
-    const Duration idle =
-        round.ends_stall && round.queue >= kSendingTime ? 0s : round.time_lost - before->time_lost;
-    was_interrupted_ = idle > 0s;
-    return LinkSample{(round.sent + round.queue) - (before->sent + before->queue) - idle, round.queue,
-                      static_cast<double>(round.bytes_sent - before->bytes_sent), round.received,
-                      round.shared_loss()};
+    return LinkSample{.span = (round.sent + round.queue) - (before->sent + before->queue),
+                      .queue = round.queue,
+                      .bytes = static_cast<double>(round.bytes_sent - before->bytes_sent),
+                      .datagrams_received = round.received,
+                      .datagrams_lost = round.shared_loss(),
+                      .time_lost = round.time_lost - before->time_lost};
   }
   return std::nullopt;
 }

@@ -1,8 +1,5 @@
 // A queue on our uplink delays a probe to every peer alike. So we probe a few probe peers at the same
 // moment, and take the least of their delays for the uplink's.
-//
-// While a host stands still its link runs dry, and a burst then refills it. That time is left out of the
-// samples, so that they show the use and the queue that the rate itself causes. See journal/a-late-member.md.
 #pragma once
 
 #include <deque>
@@ -16,18 +13,15 @@ namespace tallyrun::measure {
 
 class UplinkGauge {
  public:
-  // `bytes_sent`: on the uplink in all, up to these probes.
-  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now);
-  // The host has only now come back, and has left the link without work for so long.
-  void on_time_lost(Duration lost, Instant now);
+  // `bytes_sent` and `time_lost`: on the uplink in all, up to these probes.
+  void on_probed(std::vector<MemberId> probe_peers, std::uint64_t bytes_sent, Instant now,
+                 Duration time_lost = {});
   // A probe bears the time at which it was written, but a thread that loses its core sends it later.
   void on_sent(Instant now);
   // Each peer that was asked counts once.
   void on_result(MemberId from, const EchoedProbe& result);
   // The next round that every probe peer has answered, or that has waited for `patience`.
   std::optional<LinkSample> poll(Duration patience, Instant now);
-  // The last sample had time left out. Its rate is then the pacer's, whatever the link's is.
-  bool was_interrupted() const { return was_interrupted_; }
   // Gives up on answers that an overflowing uplink has dropped, or they would hold up the news of it.
   void give_up_on_dropped(Duration round_trip, Instant now);
   // When the probes of the last sample left.
@@ -39,9 +33,8 @@ class UplinkGauge {
   struct Round {
     Instant sent;
     std::uint64_t bytes_sent = 0;
+    Duration time_lost{};
     std::vector<MemberId> awaited;
-    Duration time_lost{};  // in all
-    bool ends_stall = false;
     std::size_t answered = 0;
     std::size_t lossy = 0;
     Duration queue = Duration::max(), queue_next = Duration::max();
@@ -55,9 +48,7 @@ class UplinkGauge {
 
   std::deque<Round> open_;
   std::optional<Round> last_;
-  Duration spread_{}, time_lost_{};
-  Instant stalled_until_ = kLongAgo;
-  bool was_interrupted_ = false;
+  Duration spread_{};
 };
 
 }  // namespace tallyrun::measure

@@ -29,7 +29,7 @@ Actions Multicast::poll(Instant now) {
   Parts& parts = *parts_;
   controller_->notice_stall(now);
   demultiplexer_->flush(now);
-  parts.links.on_time_lost(parts.uplink.time_lost(now), now);
+  parts.uplink.count_time_lost(now);
   controller_->poll(now);
   parts.heartbeats.poll(now);
   parts.vote_sender.poll(now);

@@ -10,10 +10,10 @@ void Uplink::on_datagram(Instant arrived) {
 }
 
 // A lone pause is no habit of the host, and does not count.
-Duration Uplink::time_lost(Instant now) const {
+void Uplink::count_time_lost(Instant now) {
   const Instant idle_since = std::min(now, std::max(wanted_since_, pacer_.clear_at()));
-  return std::max<Duration>(context_.waking_time_since(idle_since, now) - context_.timing.uplink_credit(),
-                            0s);
+  outbox_.counters.uplink_time_lost +=
+      std::max<Duration>(context_.waking_time_since(idle_since, now) - context_.timing.uplink_credit(), 0s);
 }
 
 void Uplink::poll(Rate rate, Instant now) {

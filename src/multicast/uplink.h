@@ -23,8 +23,8 @@ class Uplink {
         votes_{votes} {}
 
   void on_datagram(Instant arrived);
-  // Since the last poll, for which a late host has kept work from the link, and cannot make up for it.
-  Duration time_lost(Instant now) const;
+  // Once before each poll, and before the probes of that turn are written.
+  void count_time_lost(Instant now);
   void poll(Rate rate, Instant now);
   Instant next_deadline() const;
 

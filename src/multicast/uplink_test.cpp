@@ -47,7 +47,7 @@ Counters counters_after(Rate control, Duration step, Duration slack = {}, Asker 
     for (const MemberId member : askers) context.outbox.control.erase(member);
     for (const Read& read : std::exchange(context.outbox.actions.reads, {}))
       repairs.on_read(read.id, Slice::adopt(Bytes(read.range.size())), now);
-    context.outbox.counters.uplink_time_lost += uplink.time_lost(now);
+    uplink.count_time_lost(now);
     uplink.poll(kRate, now);
   }
   return context.outbox.counters;

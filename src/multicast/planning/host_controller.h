@@ -47,6 +47,7 @@ class HostController {
  private:
   static double stretch_for(Duration lateness, double most);
   Duration from_shortage(Duration worst) const;
+  bool is_shared(Duration wait) const;
   Leeway leeway_for(bool shallow) const;
 
   const Context& context_;
@@ -61,6 +62,7 @@ class HostController {
   HostLimit output_, intake_, disk_intake_;
   std::uint64_t received_bytes_ = 0, sent_bytes_ = 0, stored_bytes_ = 0;
   Instant judged_at_ = kLongAgo;
+  Duration backlog_{};  // the longest of late
 };
 
 }  // namespace tallyrun::multicast

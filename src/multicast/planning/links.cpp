@@ -52,7 +52,7 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = kUplinkUseToClimb,
-          .startup_gain = kUplinkStartupGain / (TRIAL("SG", 0) ? part_of_time_kept_ : 1),
+          .startup_gain = kUplinkStartupGain / (TRIAL("SG", 1) ? part_of_time_kept_ : 1),
           .bytes_include_lost = true,
           .may_be_shallow = figures_.sees_loss,
           .jitter_max =
@@ -159,18 +159,17 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
   if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
 }
 
-// The capacity is read off a queue, and that takes a sample in which the link was never idle. Unless the link is in
-// trouble, we can wait for one.
-bool Links::would_mislead(const measure::LinkSample& sample) const {
+// While a host stands still its link runs dry, and a burst then refills it. A sample with such a stall in it shows
+// neither the use nor the queue that the rate would cause, so the link is judged by those in between. False if this one
+// is to be passed over. See journal/a-late-member.md.
+bool Links::leave_out_stalls(measure::LinkSample& sample, Instant now) {
   const Timing& timing = context_.timing;
-  return uplink_gauge_.was_interrupted() && sample.datagrams_lost == 0 && sample.queue > timing.host.uplink_slack + scaled(timing.link_queue_tolerated(), TRIAL("Q", 0.33)) &&
-         sample.queue <= timing.uplink_credit() + timing.link_queue_tolerated();
-}
-
-void Links::on_time_lost(Duration lost, Instant now) {
-  if (lost <= 0s) return;
-  outbox_.counters.uplink_time_lost += lost;
-  uplink_gauge_.on_time_lost(lost, now);
+  if (sample.time_lost == 0s) unbroken_at_ = now;
+  const bool stayed_busy = sample.queue > timing.uplink_credit() + timing.link_queue_tolerated();
+  if (sample.time_lost == 0s || stayed_busy) return true;
+  // A narrow link is probed so seldom that none may be unbroken.
+  sample.span -= sample.time_lost;
+  return sample.datagrams_lost > 0 || now - unbroken_at_ > timing.aftermath();
 }
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
@@ -179,7 +178,7 @@ void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     judge_buffer(*sample, now);
-    if (would_mislead(*sample)) continue;
+    if (!leave_out_stalls(*sample, now)) continue;
     sample->all_paths = std::exchange(uplink_losses_, {});
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);
@@ -197,13 +196,15 @@ void Links::send_probes(Instant now) {
     outbox_.send(id, probe_peer.path.probe(true, now));
     probe_peer_round_trip_ = std::max(probe_peer_round_trip_, probe_peer.path.round_trip());
   }
-  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now);
+  uplink_gauge_.on_probed(probe_peers_.chosen(), outbox_.counters.bytes_sent(), now,
+                          outbox_.counters.uplink_time_lost);
 
   const Report& own = context_.report;
   const Rate watched = std::min(own.uplink, std::max(own.uplink_used, own.downlink_used));
   probe_interval_ = std::clamp((watched / kTrafficPerProbe).time_for(kProbeRoundBytes),
                                context_.timing.probe_interval(), context_.timing.heartbeat);
-  probe_due_ = now + probe_interval_;
+  // A late host sends as many as any other, in the time that it has.
+  probe_due_ = now + scaled(probe_interval_, part_of_time_kept_);
 }
 
 // Just after an overflow we send less than the estimate, since the receipts that tell origins of it must get

@@ -39,8 +39,6 @@ class Links {
   // While this process did not run, queues and losses piled up that were no link's fault.
   void on_woken(Instant now);
 
-  // In which the host has left the uplink idle. It is told before the poll of the same instant.
-  void on_time_lost(Duration lost, Instant now);
   void poll(Instant now);
   Instant next_deadline() const { return probe_due_; }
 
@@ -64,8 +62,8 @@ class Links {
  private:
   measure::Capacity::Tuning uplink_tuning() const;
   measure::Capacity::Tuning downlink_tuning() const;
+  bool leave_out_stalls(measure::LinkSample& sample, Instant now);
   void count_uplink_losses(MemberId to, const measure::EchoedProbe& result, Instant since);
-  bool would_mislead(const measure::LinkSample& sample) const;
   void judge_buffer(const measure::LinkSample& sample, Instant now);
   void meter_traffic(Instant now);
   void meter_loss(Instant now);
@@ -85,7 +83,7 @@ class Links {
   Duration probe_interval_{};
   Duration probe_peer_round_trip_{};
   Instant uplink_clear_until_ = kLongAgo, uplink_lost_at_ = kLongAgo, uplink_deep_at_ = kLongAgo;
-  Instant blind_until_ = kLongAgo;
+  Instant blind_until_ = kLongAgo, unbroken_at_ = kLongAgo;
 
   LinkReport figures_;
   Duration downlink_queue_{};
