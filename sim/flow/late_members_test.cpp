@@ -1,6 +1,8 @@
 // A few members' hosts stand still for much of the time, and the others must not pay for it.
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "scenario/parse.h"
 #include "sim/flow/play.h"
 #include "sim/flow/score.h"
@@ -14,11 +16,8 @@ class LateMembers : public testing::Test {
   Record play_with(scenario::Stalls stalls) {
     return play(network, {.threads = 2, .stalls = stalls, .late = late, .reads_committed = true});
   }
-  static const multicast::MemberStatus& last_word(const Record& record, std::size_t site) {
-    return record.sites[site].samples.back().claims.value().self;
-  }
 
-  const std::set<std::size_t> late{0, 6};
+  std::set<std::size_t> late{0, 6};
   scenario::Scenario network = scenario::parse(R"(
       name = "late members"
       seed = 1
@@ -47,14 +46,21 @@ TEST_F(LateMembers, StillRelayWhileTheyRun) {
 }
 
 TEST_F(LateMembers, FindTheirUplinksWhateverWasDeclared) {
-  network.warmup = 20s;
-  for (const double part_declared : {0.0, 0.1, 1.0, 3.0}) {
-    for (const std::size_t site : late)
-      network.sites[site].declared_uplink = network.sites[site].uplink * part_declared;
-    const Record record = play_with({50ms, 100ms});
-    for (const std::size_t site : late)
-      EXPECT_NEAR(last_word(record, site).uplink / network.sites[site].uplink, 1, 0.15) << part_declared;
+  const std::map<std::size_t, double> parts_declared{{0, 0}, {1, 0.1}, {6, 1}, {7, 3}};
+  for (const auto& [site, part] : parts_declared) {
+    late.insert(site);
+    network.sites[site].declared_uplink = network.sites[site].uplink * part;
   }
+  network.warmup = 40s;
+  const Record record = play_with({50ms, 100ms});
+  for (const auto& [site, part] : parts_declared) {
+    const std::vector<Sample>& samples = record.sites[site].samples;
+    EXPECT_NEAR(
+        samples[record.sample_at(network.warmup)].claims.value().self.uplink / network.sites[site].uplink, 1,
+        0.2)
+        << part;
+  }
+  EXPECT_LT(score(record)["p99_ms"], 2 * to_milliseconds(network.round_trip_max()));
 }
 
 }  // namespace

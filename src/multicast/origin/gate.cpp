@@ -1,7 +1,5 @@
 #include "multicast/origin/gate.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -78,7 +76,7 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
 
   const double block_bytes = block_bytes_for(rate);
   const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) >
-                             block_bytes + rate.bytes_in(TRIAL("G", 0) == 2 ? timing.dispatch_backlog() + std::min(timing.host.lateness, Timing::lateness_harmful()) : TRIAL("G", 0) ? std::max(timing.dispatch_backlog(), timing.uplink_credit()) : timing.dispatch_backlog()) ||
+                             block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
                          dispatcher_.memory() > context_.memory_for_sending();
   if (!plan_.contended) first_turn_ = kLongAgo;
   return {.opens_at = backed_up ? kNever

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -57,9 +55,11 @@ Duration HostController::from_shortage(Duration worst) const {
   return context_.report.is_hub() ? std::clamp(kWorstPerMean * lateness_.mean(), worst / 2, worst) : worst;
 }
 
-// A host that waits far longer than most, and then catches up with everything, is held up by something else than the
-// network's work. Doing less of that would only add to its delay. See journal/a-late-member.md.
-bool HostController::is_shared(Duration wait) const { return wait <= 2 * context_.timing.lateness_of_hubs; }
+// A host that waits far longer than most, and then catches up with everything, is held up by something else
+// than the network's work. Doing less of that would only add to its delay. See journal/a-late-member.md.
+Duration HostController::from_work(Duration wait, Duration backlog) const {
+  return wait <= 2 * context_.timing.lateness_of_hubs ? wait : std::min(wait, backlog);
+}
 
 Leeway HostController::leeway_for(bool shallow) const {
   constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
@@ -76,8 +76,8 @@ Leeway HostController::leeway_for(bool shallow) const {
 
   const Duration filled = std::max(own.uplink_used, own.downlink_used).time_for(kTurnBytesMax);
   const Duration ahead = timing.sending_ahead_max(shallow);
-  const Duration from_work = !own.is_hub() ? worst : std::min(worst, std::max(2 * timing.lateness_of_hubs, backlog_));
-  const Duration wanted = scaled(timing.turn_usual(), stretch_for(from_shortage(from_work), kTurnStretchMax));
+  const Duration wanted =
+      scaled(timing.turn_usual(), stretch_for(from_shortage(from_work(worst, backlog_)), kTurnStretchMax));
   const Duration turn = std::max(Timing::kTurnMin, std::min({wanted, filled, ahead}));
   const Duration trickle = std::min(scaled(own.is_hub() ? kGatherEachAtHub : kGatherEachElsewhere, members),
                                     timing.gather_max(own.is_hub()));
@@ -128,7 +128,7 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   const auto [standing, backlog] = lateness_.take_standing();
 
   const Report& own = context_.report;
-  constexpr int kHeartbeatsToForgetBacklog = 16;  // or saving work would end as soon as it helped
+  constexpr int kHeartbeatsToForgetBacklog = 16;           // or saving work would end as soon as it helped
   constexpr double kOutputMin = 0.15, kIntakeMin = 0.001;  // of the links
   constexpr double kAboveUse = 1.1;                        // the use of one heartbeat is too noisy to go by
   // Sending less is worth its price only once saving work has failed, or where this host alone is late.
@@ -141,7 +141,7 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
   backlog_ = std::max(backlog, backlog_ - backlog_ / kHeartbeatsToForgetBacklog);
-  output_.follow({span, is_shared(standing) ? standing : backlog, sent, std::min(output_.rate(), sent * kAboveUse)},
+  output_.follow({span, from_work(standing, backlog), sent, std::min(output_.rate(), sent * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.

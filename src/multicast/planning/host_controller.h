@@ -2,7 +2,8 @@
 // the cheapest first:
 //
 //   1. Its timers allow for the lateness, and it sends ahead, so that the uplink is kept fed.
-//   2. Unless its waits are rare, it saves work: turns, rounds and blocks grow, so that there are fewer.
+//   2. Unless its waits are rare, or its own alone, it saves work: turns, rounds and blocks grow, so that
+//   there are fewer.
 //   3. Its retries draw on a budget (state/retry_budget.h).
 //   4. It relays less, which others can make up for.
 //   5. If it no longer keeps up, it takes in less, which slows every origin.
@@ -47,7 +48,7 @@ class HostController {
  private:
   static double stretch_for(Duration lateness, double most);
   Duration from_shortage(Duration worst) const;
-  bool is_shared(Duration wait) const;
+  Duration from_work(Duration wait, Duration backlog) const;
   Leeway leeway_for(bool shallow) const;
 
   const Context& context_;

@@ -131,6 +131,24 @@ TEST_F(AHost, ThatAloneIsALittleLateGivesNothingAway) {
   EXPECT_EQ(std::min(host.output(), host.intake()), kUnlimited);
 }
 
+TEST_F(AHost, ThatAloneStandsStillButCatchesUpKeepsItsTurnsAndItsUplink) {
+  is_alone_late = true;
+  run(10s, timing.lateness_tolerated() * 3);
+  EXPECT_EQ(host.leeway().turn, timing.turn_usual());
+  EXPECT_EQ(output_least, kUnlimited);
+}
+
+TEST_F(AHost, ThatAloneFallsBehindItsWorkSavesSomeAndSendsLess) {
+  for (; now < kStart + 2s; now += 1ms) {
+    carry(1ms);
+    host.on_datagram(now - 50ms, now);
+    host.poll(shallow, now);
+    host.judge(received, sent, now);
+  }
+  EXPECT_GT(host.leeway().turn, 2 * timing.turn_usual());
+  EXPECT_LT(host.output(), load);
+}
+
 TEST_F(AHost, AmongFewThatAreAllALittleLateSendsLessButTakesInAll) {
   context.set_group(group_of(12, kAnn));
   run(10s, timing.lateness_tolerated() * 3 / 4);

@@ -2,8 +2,6 @@
 
 #include "multicast/members/hubs.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -52,7 +50,8 @@ measure::Capacity::Tuning Links::uplink_tuning() const {
   return {.queue_tolerated = context_.timing.link_queue_tolerated(),
           .reaction = probe_peer_round_trip_ + 2 * probe_interval_,
           .use_to_climb = kUplinkUseToClimb,
-          .startup_gain = kUplinkStartupGain / (TRIAL("SG", 1) ? part_of_time_kept_ : 1),
+          // A late host is given work only for the time that it keeps.
+          .startup_gain = kUplinkStartupGain / part_of_time_kept_,
           .bytes_include_lost = true,
           .may_be_shallow = figures_.sees_loss,
           .jitter_max =
@@ -159,9 +158,9 @@ void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
   if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
 }
 
-// While a host stands still its link runs dry, and a burst then refills it. A sample with such a stall in it shows
-// neither the use nor the queue that the rate would cause, so the link is judged by those in between. False if this one
-// is to be passed over. See journal/a-late-member.md.
+// While a host stands still its link runs dry, and a burst then refills it. A sample with such a stall in it
+// shows neither the use nor the queue that the rate would cause, so the link is judged by those in between.
+// False if this one is to be passed over. See journal/a-late-member.md.
 bool Links::leave_out_stalls(measure::LinkSample& sample, Instant now) {
   const Timing& timing = context_.timing;
   if (sample.time_lost == 0s) unbroken_at_ = now;

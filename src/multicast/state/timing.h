@@ -75,8 +75,9 @@ struct Timing {
   Duration thrifty_block_span() const { return trips(1, 6); }
   Duration block_span_max() const { return trips(1); }
   Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
-  Duration admission_credit() const { return trips(1, 6); }   // the unused time that may be made up for
-  Duration dispatch_backlog() const { return trips(1, 30); }  // beyond one block; more closes the gate
+  Duration admission_credit() const { return trips(1, 6); }  // the unused time that may be made up for
+  // Beyond one block; more closes the gate. What a late host has admitted must last until it can admit again.
+  Duration dispatch_backlog() const { return trips(1, 30) + std::min(host.lateness, lateness_harmful()); }
 
   // Dispatch. A burst may be this long for the stream, for all relays, or for the narrowest
   // downlink.
