@@ -45,4 +45,4 @@ An outside test of that fix found half a second in which the node had the missed
 
 - A node that has just been cut off takes a lease to notice.
 - `Fetch` at a cut-off node still says "not here yet", which is true of that node.
-- A reader of new batches at a node that has been cut off, without a restart, gets what that node has missed. It is told at once that there is no quorum.
+- A reader of new batches at a node that had been cut off got what that node had missed, until [B182](bug-b182-new-at-a-cut-off-node.md).

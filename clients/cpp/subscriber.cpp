@@ -37,27 +37,43 @@ absl::StatusCode code_of(const v1::StreamFault& fault) {
   return absl::StatusCode::kDataLoss;
 }
 
+void tell_of(const Making& making, v1::SubscribeRequest& request) {
+  using std::chrono::milliseconds;
+  const milliseconds waited = std::chrono::ceil<milliseconds>(Instant::clock::now() - making.at);
+  request.set_waited_ms(static_cast<std::uint32_t>(std::clamp<std::int64_t>(waited.count(), 1, UINT32_MAX)));
+  request.set_made_at_ms(ledger::milliseconds_of(std::chrono::floor<milliseconds>(making.time)));
+}
+
 }  // namespace
 
-Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault, OnWait on_wait)
+Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault, OnWait on_wait,
+                       Making making)
     : node_{std::move(node)},
       request_{std::move(request)},
       on_fault_{std::move(on_fault)},
       on_wait_{std::move(on_wait)},
-      cursor_{rpc::from_message(request_.cursor()).value_or(ledger::Cursor{})} {
+      cursor_{rpc::from_message(request_.cursor()).value_or(ledger::Cursor{})},
+      making_{making} {
   have_freed_memory_kept();
   if (request_.start() != v1::SubscribeRequest::START_NEW) return;
+  request_.set_waited_ms(0);
   first_response_ = std::async(std::launch::async, [this] {
     absl::StatusOr<v1::SubscribeResponse> response = receive();
     while (response.ok() && !response->has_start()) response = receive();
     return response;
   });
-  first_response_.wait_for(node_.timeout());
+  if (first_response_.wait_for(node_.timeout()) == std::future_status::ready) return;
+  // The first call may not have reached the node yet, and would count from when it does.
+  const std::lock_guard lock{mutex_};
+  making_.is_past = true;
+  if (context_ && request_.waited_ms() == 0) context_->TryCancel();
 }
 
 Subscriber::~Subscriber() { cancel(); }
 
 absl::StatusOr<v1::SubscribeResponse> Subscriber::next() {
+  if (first_response_.valid() && first_response_.wait_for(0s) != std::future_status::ready)
+    report_wait("the node has yet to say which batches are new");
   while (failure_.ok()) {
     absl::StatusOr<v1::SubscribeResponse> response =
         first_response_.valid() ? first_response_.get() : receive();
@@ -121,6 +137,7 @@ bool Subscriber::subscribe() {
     const std::lock_guard lock{mutex_};
     if (cancelled_) return false;
     context_ = std::make_unique<grpc::ClientContext>();
+    if (request_.has_waited_ms() && std::exchange(making_.is_past, true)) tell_of(making_, request_);
   }
   reader_ = v1::Delivery::Stub{node_.channel()}.Subscribe(context_.get(), request_);
   return true;
@@ -132,6 +149,10 @@ absl::Status Subscriber::report(const v1::StreamFault& fault) {
   return absl::OkStatus();
 }
 
+void Subscriber::report_wait(const std::string& reason) {
+  if (std::exchange(waiting_, reason) != reason && on_wait_) on_wait_(reason);
+}
+
 absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
   // Batches show that their stream has got over a fault that can pass.
   for (const v1::Run& run : response.runs()) {
@@ -141,10 +162,7 @@ absl::Status Subscriber::advance(const v1::SubscribeResponse& response) {
   }
   for (const v1::StreamFault& fault : response.faults()) TALLYRUN_TRY(report(fault));
   // Each call begins without a wait.
-  if (const std::string& reason = response.waiting().reason();
-      response.has_waiting() || response.has_start()) {
-    if (std::exchange(waiting_, reason) != reason && on_wait_) on_wait_(reason);
-  }
+  if (response.has_waiting() || response.has_start()) report_wait(response.waiting().reason());
   if (response.has_start()) {
     absl::StatusOr<ledger::Cursor> start = rpc::from_message(response.start());
     TALLYRUN_TRY(start);

@@ -10,6 +10,13 @@
 
 namespace tallyrun::client {
 
+// When a reader of new batches was made. The node goes by the clock that says that it was earlier.
+struct Making {
+  Instant at = Instant::clock::now();
+  std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
+  bool is_past = false;  // or else the reader's first call may stand for it, and no clock has a say
+};
+
 class Subscriber {
  public:
   // Is told, from within `next`, that one stream has stopped or forked. The others go on.
@@ -19,8 +26,9 @@ class Subscriber {
 
   // It waits for a node that is away, for as long as it takes. A stream's fault cannot go unnoticed: without
   // `on_fault` it is an error of `next`. With START_NEW, the constructor waits within the node's timeout
-  // until the node has fixed that place.
-  Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr, OnWait on_wait = nullptr);
+  // until the node has fixed that place. A node that answers later still counts from `making`.
+  Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault = nullptr, OnWait on_wait = nullptr,
+             Making making = {});
   ~Subscriber();
 
   // Blocks until there are committed batches or, with MODE_TENTATIVE, any batches or news of their commit.
@@ -39,6 +47,7 @@ class Subscriber {
   void resume_from_cursor();
   void divide(std::size_t share_count);
   absl::Status report(const v1::StreamFault& fault);
+  void report_wait(const std::string& reason);
   absl::Status advance(const v1::SubscribeResponse& response);
 
   Node node_;
@@ -47,11 +56,12 @@ class Subscriber {
   OnWait on_wait_;
   std::string waiting_;
   ledger::Cursor start_, cursor_;
+  Making making_;
   // The node repeats its faults after each break, and `on_fault_` need not hear them again.
   std::set<std::pair<std::uint32_t, v1::StreamFault::Kind>> reported_;
   absl::Status failure_;
   bool started_ = false;  // the node has said where the subscription begins
-  std::mutex mutex_;      // for cancelled_, context_ and shares_
+  std::mutex mutex_;      // for making_, cancelled_, context_ and shares_
   bool cancelled_ = false;
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientReader<v1::SubscribeResponse>> reader_;

@@ -18,6 +18,14 @@ bool has_old_disk(custody::State state) { return state == custody::State::kRecov
 
 bool is_starting(custody::State state) { return state == custody::State::kStarting || has_old_disk(state); }
 
+engine::NewReader new_reader_of(const v1::SubscribeRequest& request) {
+  engine::NewReader reader{.keeps_time = request.has_waited_ms(),
+                           .waited = std::chrono::milliseconds{request.waited_ms()}};
+  if (reader.is_late() && request.made_at_ms() > 0)
+    reader.made_at = ledger::wall_time(std::min<std::uint64_t>(request.made_at_ms(), INT64_MAX));
+  return reader;
+}
+
 }  // namespace
 
 absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody::Caller caller) {
@@ -48,6 +56,7 @@ absl::StatusOr<Opening> Opening::of(const v1::SubscribeRequest& request, custody
   opening.caller_ = std::move(caller);
   opening.brings_cursor_ = request.has_cursor();
   opening.start_ = request.start();
+  opening.reader_ = new_reader_of(request);
   return opening;
 }
 
@@ -55,14 +64,15 @@ bool Opening::open(engine::Engine& engine, const OnOpen& on_open, Instant now) {
   const bool is_recovering = has_old_disk(engine.state(now));
   is_placed_ =
       start_ == v1::SubscribeRequest::START_BEGINNING || (!is_recovering && find_places(engine, now));
-  if (!is_placed_ && !is_recovering && !is_in_vain_ && !is_known(engine, consumer_)) return false;
+  if (!is_placed_ && !is_recovering && failure_ == Failure::kNone && !is_known(engine, consumer_))
+    return false;
   const absl::Status allowed = engine.act_as(
       caller_, consumer_, [&] { begin(engine, on_open, now); }, now);
   if (!allowed.ok()) on_open(allowed);
   return true;
 }
 
-// "New" is fixed at the first look, and rises only to a floor, so that the wait loses no batch.
+// "New" is fixed at the first look, so that the wait loses no batch.
 bool Opening::find_places(const engine::Engine& engine, Instant now) {
   const std::vector<MemberId>& origins = interest_.origins;
   const custody::Status status = engine.status(now).custody;
@@ -80,7 +90,10 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
       places_.positions[stream.origin] = *wanted;
     }
     ledger::Position& place = places_.positions.at(stream.origin);
-    ledger::Sequence next = std::max(std::min(place.next, stream.tip.next_sequence), stream.first_sequence);
+    ledger::Sequence next = std::min(place.next, stream.tip.next_sequence);
+    if (const auto search = searches_.find(stream.origin);
+        search == searches_.end() || !search->second.is_recalled)
+      next = std::max(next, stream.first_sequence);
     // The node's copy may lie beyond the end that the governors have set.
     if (const auto end = ledger::Withdrawals::of(*engine.roster(), stream.origin).end)
       next = std::min(next, end->tip.next_sequence);
@@ -91,10 +104,10 @@ bool Opening::find_places(const engine::Engine& engine, Instant now) {
 
 std::optional<ledger::Position> Opening::find_new(const engine::Engine& engine, MemberId origin,
                                                   Instant now) {
-  came_at_ = std::min(came_at_, now);
-  engine::NewSearch& search = searches_.try_emplace(origin, engine::NewSearch{came_at_}).first->second;
+  engine::NewSearch& search = searches_.try_emplace(origin, engine::NewSearch{reader_, made_}).first->second;
   const std::optional<ledger::Position> place = engine.find_new(origin, search, now);
-  is_in_vain_ |= search.is_in_vain;
+  made_ = search.moment;
+  failure_ = std::max(failure_, search.failure);
   return place;
 }
 
@@ -152,14 +165,27 @@ void Opening::create_consumer(engine::Engine& engine, const OnOpen& on_open, Ins
 }
 
 absl::Status Opening::place_other_streams(const engine::Engine& engine, Instant now) {
-  if (!is_placed_ && is_in_vain_)
-    return absl::UnavailableError("too few voters remember which batches were new at this call");
-  if (!is_placed_)
-    return absl::UnavailableError("the node is starting: " + engine.status(now).custody.detail);
+  if (!is_placed_) return why_unplaced(engine, now);
   interest_.cursor.positions.merge(places_.positions);
   // A consumer of some streams holds back those that its cursor names.
   for (const MemberId origin : interest_.origins) interest_.cursor.positions.try_emplace(origin);
   return absl::OkStatus();
+}
+
+// Clients call again after UNAVAILABLE, and give up after FAILED_PRECONDITION.
+absl::Status Opening::why_unplaced(const engine::Engine& engine, Instant now) const {
+  if (failure_ == Failure::kNone)
+    return absl::UnavailableError("the node is starting: " + engine.status(now).custody.detail);
+  if (failure_ == Failure::kCutOff) {
+    return absl::FailedPreconditionError(
+        "the node is out of touch, so it cannot tell which batches are new; subscribe once it is serving, or "
+        "upgrade the client to 0.7.0, which can wait for it (`waited_ms`)");
+  }
+  if (!reader_.is_late())
+    return absl::UnavailableError("too few voters remember which batches were new at this call");
+  return absl::FailedPreconditionError(
+      "too few voters have run since this reader was made, so nobody knows which batches are new to it; make "
+      "another, or read from a cursor or a time");
 }
 
 // A ledger may rewind its consumer to the cursor that it has stored, and a commit moves only the streams that

@@ -18,12 +18,15 @@ class Opening {
   [[nodiscard]] bool open(engine::Engine& engine, const OnOpen& on_open, Instant now);
 
  private:
+  using Failure = engine::NewSearch::Failure;
+
   bool brings_every_position() const;
   bool find_places(const engine::Engine& engine, Instant now);
   std::optional<ledger::Position> find_new(const engine::Engine& engine, MemberId origin, Instant now);
   void begin(engine::Engine& engine, const OnOpen& on_open, Instant now);
   void create_consumer(engine::Engine& engine, const OnOpen& on_open, Instant now);
   absl::Status place_other_streams(const engine::Engine& engine, Instant now);
+  absl::Status why_unplaced(const engine::Engine& engine, Instant now) const;
   void name_unread_streams(const engine::Engine& engine, Instant now);
 
   custody::Interest interest_;
@@ -33,8 +36,10 @@ class Opening {
   v1::SubscribeRequest::Start start_{};
   ledger::Cursor places_;  // where `start_` lies in the streams that the request gives no position
   std::map<MemberId, engine::NewSearch> searches_;
-  Instant came_at_ = kNever;
-  bool is_placed_ = false, is_in_vain_ = false;
+  engine::NewReader reader_;
+  std::optional<engine::Moment> made_;
+  Failure failure_ = Failure::kNone;
+  bool is_placed_ = false;
 };
 
 }  // namespace tallyrun::api

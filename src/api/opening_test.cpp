@@ -1,6 +1,5 @@
 #include "api/opening.h"
 
-#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::api {
@@ -356,20 +355,204 @@ TEST_F(ANewReader, GetsNothingOldAndMissesNothingAtARestartedNodeThatHasHeardNob
   EXPECT_EQ(place_once_all_is_well(), kOld + 1);
 }
 
-using KnownIssueOfANewReader = ANewReader;
+// It calls as the libraries do: again after UNAVAILABLE or a break, and then says when it was made.
+class AReaderThatKeepsTime : public ANewReader {
+ protected:
+  void SetUp() override {
+    for (const std::size_t index : {1, 2, 3, 0}) {
+      network.settings.custody.wall_clock = [this, index] { return time() - (index == home ? lost : 0s); };
+      network.start(index);
+    }
+    for (const std::size_t index : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_serving(index));
+    network.run(3s);
+  }
+  std::chrono::system_clock::time_point time() const {
+    return std::chrono::system_clock::time_point{24h + network.now.time_since_epoch()};
+  }
+  void make() {
+    made = network.now;
+    request.set_start(v1::SubscribeRequest::START_NEW);
+    request.set_waited_ms(0);
+    request.set_made_at_ms((time() + ahead).time_since_epoch() / 1ms);
+    opening = Opening::of(request, {}).value();
+  }
+  void call_again() {
+    request.set_waited_ms(static_cast<std::uint32_t>((network.now - made - lost) / 1ms + 1));
+    opening = Opening::of(request, {}).value();
+  }
+  void save_the_new() {
+    network.save(1, kOld + 1, "new");
+    network.run(20s);
+  }
+  void restart(std::size_t index) {
+    if (network.node(index).engine) network.kill(index);
+    network.start(index);
+    ASSERT_TRUE(network.run_until_serving(index));
+  }
+  absl::Status answer() {
+    network.heal();
+    return network.run_until([&] { return opens(); }) ? opened.status() : absl::DeadlineExceededError("");
+  }
+  void be_cut_off() {
+    network.isolate({0});
+    save_the_old();
+    network.run(30s);
+  }
+  void be_made_while_the_node_is_down() {
+    network.kill(0);
+    save_the_old();
+    make();
+    save_the_new();
+  }
 
-TEST_F(KnownIssueOfANewReader, GetsNothingOldAtANodeThatIsCutOff) {
+  v1::SubscribeRequest request;
+  Instant made;
+  Duration ahead{};  // the reader's wall clock
+  Duration lost{};   // by all clocks of the machine that the reader shares with its node
+};
+
+TEST_F(AReaderThatKeepsTime, GetsNothingOldAtANodeThatIsCutOff) {
+  be_cut_off();
+  make();
+  wait(1s);
+  save_the_new();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, GetsNothingOldAtANodeThatWasJustPaused) {
+  std::unique_ptr<engine::Engine> paused = std::move(network.node(0).engine);
+  save_the_old();
+  network.run(30s);
+  network.node(0).engine = std::move(paused);
+  make();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, MissesNothingThoughItsNodeRestartsBeforeItAnswers) {
+  be_cut_off();
+  make();
+  wait(1s);
+  save_the_new();
+  network.heal();
+  restart(0);
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, MissesNothingThatCameWhileItsNodeWasDown) {
+  be_made_while_the_node_is_down();
+  restart(0);
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, MissesNothingThoughItsNodeReturnsWithAnEmptyDisk) {
+  be_made_while_the_node_is_down();
+  network.wipe(0);
+  restart(0);
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, MissesNothingThatCameWhileItCouldNotReachItsNode) {
+  save_the_old();
+  make();
+  save_the_new();
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, MissesNothingThoughItsMachineWasPausedWithAllItsClocks) {
+  be_made_while_the_node_is_down();
+  lost = 15s;
+  restart(0);
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, MissesNothingThoughItsWallClockIsAhead) {
+  ahead = 1h;
+  be_made_while_the_node_is_down();
+  restart(0);
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, GetsNothingOldByItsWallClockIfItsFirstCallIsAnswered) {
+  ahead = -1h;
+  save_the_old();
+  make();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, GetsAllOfAMemberThatHasJoinedSince) {
+  be_made_while_the_node_is_down();
+  restart(0);
+  ledger::Roster next = *network.roster;
+  next.members.emplace_back(engine::test_member(4)).voter = false;
+  ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
+  network.add_node();
+  restart(4);
+  network.save(4, 1, "new");
+  network.run(3s);
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+  EXPECT_EQ(opened.value().cursor.of(member_at(4)).next, 1);
+}
+
+TEST_F(AReaderThatKeepsTime, IsRefusedIfNobodyRemembersItsMaking) {
+  be_made_while_the_node_is_down();
+  for (const std::size_t index : {0, 1, 2, 3}) restart(index);
+  call_again();
+  EXPECT_TRUE(absl::IsFailedPrecondition(answer())) << opened.status();
+}
+
+TEST_F(AReaderThatKeepsTime, IsToldOfNewBatchesThatWereTrimmedWhileItWaited) {
+  ledger::Roster next = *network.roster;
+  next.retention = 1s;
+  ASSERT_TRUE(network[1].set_roster(network.roster = network.enact(next), network.now).ok());
+  save_the_old();
+  make();
+  save_the_new();
+  ASSERT_TRUE(network.run_until_trimmed(0, 1, kOld + 2));
+  call_again();
+  ASSERT_EQ(place_once_all_is_well(), kOld + 1);
+  const auto reading = network[0].delivery().subscribe(opened.value(), [] {})->read(SIZE_MAX);
+  EXPECT_EQ(reading.value().faults.at(0).kind, custody::StreamFault::Kind::kTrimmed);
+}
+
+TEST_F(AReaderThatKeepsTime, NeedNotIfItsConsumerExists) {
+  ASSERT_EQ(network.commit(0, "books", {}), absl::OkStatus());
+  be_made_while_the_node_is_down();
+  for (const std::size_t index : {0, 1, 2, 3}) restart(index);
+  request.set_consumer("books");
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), 1);
+}
+
+TEST_F(ANewReader, ThatKeepsNoTimeIsRefusedAtANodeThatIsCutOff) {
   network.start_all();
   network.run(3s);
   network.isolate({0});
   save_the_old();
   network.run(30s);
-  wait(1s);
-  network.save(1, kOld + 1, "new");
-  wait(10s);
-  const ledger::Sequence place = place_once_all_is_well();
-  ASSERT_TRUE(place > 0 && place <= kOld + 1);
-  EXPECTED_TO_FAIL(EXPECT_EQ(place, kOld + 1));
+  ASSERT_TRUE(opens());
+  EXPECT_TRUE(absl::IsFailedPrecondition(opened.status())) << opened.status();
+}
+
+TEST(Opening, OfNewBatchesNeedsNoPeerIfNothingCommitsWithoutItsNode) {
+  engine::TestNetwork network{2};
+  network.start_all();
+  network.save(1, 1, "old");
+  network.run(3s);
+  network.kill(1);
+  network.run(30s);
+  v1::SubscribeRequest request;
+  request.set_start(v1::SubscribeRequest::START_NEW);
+  ledger::Cursor begins;
+  const auto on_open = [&](auto it) { begins = it.value().cursor; };
+  ASSERT_TRUE(Opening::of(request, {}).value().open(network[0], on_open, network.now));
+  EXPECT_EQ(begins.of(member_at(1)).next, 2);
 }
 
 // It calls at a node that has just started, and hears the others only after they have committed more.

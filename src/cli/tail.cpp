@@ -23,6 +23,9 @@
 namespace tallyrun::cli {
 namespace {
 
+// Of the time from the command to its first call. Whoever has given the command cannot see when that is made.
+constexpr Duration kStartMax = 100ms;
+
 struct Options {
   Target target;
   std::vector<std::string> origins;
@@ -270,10 +273,12 @@ absl::Status run_tail(const Options& options) {
   if (options.since && options.from == "new")
     return absl::InvalidArgumentError("--since excludes --from new");
   if (!options.archive.empty()) return replay_archive(options, *since);
+  client::Making making;
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
   const absl::StatusOr<v1::NodeStatus> status = await_names(options, *node);
   TALLYRUN_TRY(status);
+  making.is_past = Instant::clock::now() - making.at > kStartMax;
   if (options.ordered) return follow_order(options, *status, *node);
   absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);
@@ -305,7 +310,7 @@ absl::Status run_tail(const Options& options) {
     print(options, *status, fault);
     outcome = absl::DataLossError("not every stream could be read; see above");
   };
-  client::Subscriber subscriber{*node, *request, on_fault, print_wait};
+  client::Subscriber subscriber{*node, *request, on_fault, print_wait, making};
   // A consumer has yet to commit when its reader goes away.
   if (!options.consumer.empty()) std::signal(SIGPIPE, SIG_IGN);
   if (!options.consumer.empty() && ends_in_half_a_line(stdout)) {

@@ -88,7 +88,7 @@ TEST(Message, OfABranchSaysUnderWhichRosterItWasGiven) {
 }
 
 TEST(Message, OfARecallSurvivesEncodingAndFitsAtItsLargest) {
-  const RecallQuery query{.ticket = UINT64_MAX, .first = kOrigin, .age = 24h * 365};
+  const RecallQuery query{.ticket = UINT64_MAX, .first = kOrigin, .age = 24h * 365, .time_ms = INT64_MAX};
   const RecallReply reply{query, std::vector<ledger::Sequence>(RecallReply::kStreamsMax, INT64_MAX)};
   expect_round_trip_and_no_prefix(query);
   expect_round_trip_and_no_prefix(reply);

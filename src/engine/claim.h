@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "ledger/block.h"
 #include "ledger/cursor.h"
 
 namespace tallyrun::engine {
@@ -21,17 +22,37 @@ enum class Claim {
 
 struct Recall;
 
+// By both of the node's clocks, since the steady one stands still while its machine is paused.
+struct Moment {
+  Instant at;
+  ledger::WallTime time;
+};
+
+// What a reader of new batches says of itself.
+struct NewReader {
+  // It says how long it has waited whenever it calls, so it loses nothing if a call breaks unanswered.
+  bool keeps_time = false;
+  Duration waited{};
+  std::optional<ledger::WallTime> made_at;
+
+  bool is_late() const { return waited > Duration::zero(); }
+};
+
 // A reader's search for the first new batch of one stream.
 struct NewSearch {
-  std::optional<Instant>
-      came_at;  // it is before the first look if the node has only since learned of the stream
-  bool has_begun = false, was_behind = false;
+  enum class Failure { kNone, kCutOff, kForgotten };
+
+  NewReader reader;
+  // When the reader was made. It is the same for all streams, so the first search sets it for the others.
+  std::optional<Moment> moment;
+  bool has_begun = false, was_behind = false, was_cut_off = false;
   std::optional<std::uint64_t> last_old_block;
   // If it came before any report: how the node's copy stood then, and what the voters remember.
   ledger::Position first_end;
   ledger::Sequence first_uncommitted = 1;
   std::shared_ptr<const Recall> recall;
-  bool is_in_vain = false;  // nobody can tell where the stream stood
+  bool is_recalled = false;  // so what is trimmed beyond the place was new, and the reader must be told
+  Failure failure = Failure::kNone;
 };
 
 }  // namespace tallyrun::engine

@@ -354,7 +354,7 @@ absl::Status Engine::may_claim(Claim claim, Instant now, std::span<const MemberI
 std::optional<ledger::Position> Engine::find_new(MemberId origin, NewSearch& search, Instant now) const {
   const std::optional<ledger::Position> place = coordinator_->gate().find_new(origin, search, now);
   const std::optional<store::Omission> omitted = parts_.archive->extent(origin).omitted;
-  if (place && omitted && place->next < omitted->end.next_sequence)
+  if (place && omitted && !search.is_recalled && place->next < omitted->end.next_sequence)
     return ledger::Position{omitted->end.next_sequence};
   return place;
 }

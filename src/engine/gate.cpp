@@ -5,6 +5,8 @@
 namespace tallyrun::engine {
 
 void Gate::poll(Instant now) {
+  if (has_been_paused(now)) fresh_from_ = now + context_.periods.exchange();
+  polled_at_ = now;
   if (std::exchange(epoch_, catch_up_.epoch()) != catch_up_.epoch()) {
     goals_ = {};
     caught_up_.clear();
@@ -111,7 +113,18 @@ bool Gate::knows_present_end(MemberId origin, Instant now) const {
 }
 
 bool Gate::is_in_touch(Instant now) const {
-  return parts_.agreement.is_current(now) && !service_.failover().state();
+  return parts_.agreement.is_current(now) && !service_.failover().state() && !has_been_paused(now) &&
+         now >= fresh_from_;
+}
+
+// What it hears first has then waited in its socket, and is as old as the pause.
+bool Gate::has_been_paused(Instant now) const {
+  return polled_at_ != kLongAgo && now - polled_at_ > context_.periods.lease();
+}
+
+bool Gate::can_commit_without_us(MemberId origin) const {
+  return service_.failover().has_other_address() ||
+         (origin != context_.self && context_.other_voters.size() >= context_.roster->commit_quorum());
 }
 
 bool Gate::has_empty_or_old_disk() const {
@@ -178,10 +191,10 @@ std::optional<ledger::Position> Gate::find_new(MemberId origin, NewSearch& searc
   if (!std::exchange(search.has_begun, true)) {
     if (const std::optional<ledger::Position> place = begin_search(origin, search, now)) return place;
   }
-  if (!is_in_touch(now)) return std::nullopt;
+  if (!is_in_touch(now) || search.failure == NewSearch::Failure::kCutOff) return std::nullopt;
   std::optional<ledger::Position> end = reported_end(origin, search.last_old_block, now);
   // A majority that is no quorum gives no report.
-  if (!end && !search.was_behind && !search.last_old_block &&
+  if (!end && !search.was_behind && !search.was_cut_off && !search.last_old_block &&
       now >= out_of_touch_at_ + 3 * context_.periods.lease())
     end = present_end(origin, now);
   return end && search.recall ? look_back(origin, search, end->next, now) : end;
@@ -189,22 +202,35 @@ std::optional<ledger::Position> Gate::find_new(MemberId origin, NewSearch& searc
 
 // It ends at once if the node is up to date.
 std::optional<ledger::Position> Gate::begin_search(MemberId origin, NewSearch& search, Instant now) const {
-  if (search.came_at && *search.came_at < now) {
+  if (!search.moment) search.moment = hindsight_.making_of(search.reader, now);
+  const std::optional<Height> report = is_in_touch(now) ? reported(origin) : std::nullopt;
+  // Just after a cut the voters' words may lag their notes. A reader that cannot wait then gets a little
+  // more.
+  search.was_cut_off = !report && caught_up_.contains(origin) && can_commit_without_us(origin) &&
+                       (search.reader.keeps_time || !is_in_touch(now));
+  // The reader has called before, or the node has only now learned of the stream.
+  if (search.moment->at < now) {
     search.was_behind = may_lack_the_past(origin);
-    search.recall = hindsight_.recall(origin, *search.came_at);
+    search.last_old_block = report;
+    search.first_end = {std::max(hindsight_.remembered(origin, search.moment->at), ledger::kFirstSequence)};
+    search.recall = hindsight_.recall(origin, *search.moment);
     return std::nullopt;
   }
-  const std::optional<Height> report = is_in_touch(now) ? reported(origin) : std::nullopt;
   const bool was_away = origin != context_.self && !caught_up_.contains(origin);
   // The votes for what it has missed come after the blocks.
   const Height known = was_away ? parts_.commits.point(origin).height : voting_.synced(origin).height();
   search.was_behind = may_lack_the_past(origin) || report > known;
-  const bool is_sure = !search.was_behind && (report || !was_away);
+  const bool is_sure = !search.was_behind && !search.was_cut_off && (report || !was_away);
   if (is_sure || knows_present_end(origin, now)) return present_end(origin, now);
+  // If this call broke, the reader would make another, and "new" would count from that one.
+  if (search.was_cut_off && !search.reader.keeps_time) {
+    search.failure = NewSearch::Failure::kCutOff;
+    return std::nullopt;
+  }
   search.last_old_block = report;
   search.first_end = present_end(origin, now);
   search.first_uncommitted = parts_.commits.point(origin).next_sequence;
-  if (!report) search.recall = hindsight_.recall(origin, now);
+  if (!report) search.recall = hindsight_.recall(origin, *search.moment);
   return std::nullopt;
 }
 
@@ -214,12 +240,25 @@ std::optional<ledger::Position> Gate::look_back(MemberId origin, NewSearch& sear
   const bool has_lost_its_end = search.first_end.has_hash() && parts_.commits.has_truncated(origin);
   const ledger::Position least =
       has_lost_its_end ? ledger::Position{search.first_uncommitted} : search.first_end;
-  if (reported_next <= std::max(least.next, parts_.archive->extent(origin).begin.next_sequence)) return least;
-  const std::optional<ledger::Sequence> recalled = hindsight_.outcome(*search.recall, origin, now);
-  // From the end of a lost copy on, the whole history would be new.
-  search.is_in_vain = recalled == 0 && search.was_behind && parts_.standings.has_gone_back();
-  if (!recalled || search.is_in_vain) return std::nullopt;
+  // Nobody votes on a closed stream that all have erased, so the voters may not know its end.
+  const bool is_erased = context_.end_of(origin) != nullptr &&
+                         reported_next <= parts_.archive->extent(origin).begin.next_sequence;
+  if (reported_next <= least.next || is_erased) return least;
+  const std::optional<ledger::Sequence> recalled =
+      hindsight_.outcome(*search.recall, origin, /*needs_both_clocks=*/search.was_cut_off, now);
+  if (!recalled) return std::nullopt;
+  if (recalled == 0 && !knows_where_it_stood(origin, search)) {
+    search.failure = NewSearch::Failure::kForgotten;
+    return std::nullopt;
+  }
+  search.is_recalled = true;
   return *recalled > least.next ? ledger::Position{std::min(*recalled, reported_next)} : least;
+}
+
+// From the end of a lost copy on, the whole history would be new.
+bool Gate::knows_where_it_stood(MemberId origin, const NewSearch& search) const {
+  if (!search.reader.is_late()) return !search.was_behind || !parts_.standings.has_gone_back();
+  return !parts_.standings.has_gone_back() && hindsight_.remembered(origin, search.moment->at) > 0;
 }
 
 std::optional<ledger::Position> Gate::reported_end(MemberId origin, std::optional<Height>& last_old,

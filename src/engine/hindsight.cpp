@@ -7,6 +7,8 @@ namespace {
 
 using custody::RecallReply;
 
+constexpr Duration kAgeMax = 24h * 365;
+
 // For about three leases.
 bool is_awaited(const Recall::Voter& voter) { return !voter.committed && voter.times_asked < 72; }
 
@@ -27,8 +29,15 @@ void Hindsight::tick(Instant now) {
 void Hindsight::record(MemberId origin, Instant now) {
   constexpr std::size_t kMomentsOfAll = 16384, kMomentsMin = 16, kMomentsMax = 256;
   if (!context_.is_voter(context_.self) || parts_.standings.may_lag(origin)) return;
-  timelines_[origin].record(parts_.commits.point(origin).next_sequence,
-                            std::clamp(kMomentsOfAll / context_.id_limit, kMomentsMin, kMomentsMax), now);
+  const ledger::Sequence next = parts_.commits.point(origin).next_sequence;
+  const std::size_t moments_max = std::clamp(kMomentsOfAll / context_.id_limit, kMomentsMin, kMomentsMax);
+  Timeline& timeline = timelines_[origin];
+  // A stream that has no batch has never had one, also before its origin was a member.
+  if (next == ledger::kFirstSequence && timeline.at(now - kAgeMax) == 0 &&
+      parts_.standings.catch_up().has_caught_up(origin) &&
+      parts_.commits.voting().synced(origin).tip.next_sequence == next)
+    (timeline = {}).record(next, moments_max, now - 2 * kAgeMax);
+  timeline.record(next, moments_max, now);
 }
 
 // The reply must name an age that still reaches back to the moment when it arrives.
@@ -38,20 +47,23 @@ void Hindsight::ask(MemberId voter, Instant now) {
   int asked = 0;
   for (const std::shared_ptr<Recall>& recall : recalls_) {
     if (!is_awaited(recall->voters[voter])) continue;
-    const Duration age = now - recall->moment + allowance * ++recall->voters[voter].times_asked;
-    parts_.outbox.send(voter, custody::RecallQuery{recall->ticket, recall->first, age});
+    const Duration age = now - recall->moment.at + allowance * ++recall->voters[voter].times_asked;
+    const std::uint64_t time_ms = ledger::milliseconds_of(recall->moment.time);
+    parts_.outbox.send(voter, custody::RecallQuery{recall->ticket, recall->first, age, time_ms});
     if (++asked == kQueriesPerTick) return;
   }
 }
 
 void Hindsight::on_query(MemberId peer, const custody::RecallQuery& query, Instant now) {
   constexpr int kDrift = 1000;  // one part in so many: twice what NTP may slew a clock by
-  constexpr Duration kAgeMax = 24h * 365;
   RecallReply reply{query};
   const std::size_t end = std::min(context_.id_limit, index_of(query.first) + RecallReply::kStreamsMax);
-  const bool is_sound = 0s <= query.age && query.age <= kAgeMax;
+  const bool is_sound = 0s <= query.age && query.age <= kAgeMax && query.time_ms <= INT64_MAX;
+  const Duration age =
+      longer_of(query.age, query.time_ms > 0 && is_sound ? std::optional{ledger::wall_time(query.time_ms)}
+                                                         : std::nullopt);
   for (std::size_t index = index_of(query.first); is_sound && index < end; ++index)
-    reply.committed.push_back(timelines_.of(member_at(index)).at(now - query.age - query.age / kDrift));
+    reply.committed.push_back(timelines_.of(member_at(index)).at(now - age - age / kDrift));
   parts_.outbox.send(peer, reply);
 }
 
@@ -59,27 +71,45 @@ void Hindsight::on_reply(MemberId peer, const RecallReply& reply, Instant now) {
   const auto found = std::ranges::find(recalls_, reply.query.ticket, &Recall::ticket);
   if (found == recalls_.end() || !context_.is_voter(peer)) return;
   Recall& recall = **found;
-  if (reply.query.first == recall.first && reply.query.age >= now - recall.moment &&
-      !recall.voters[peer].committed)
-    recall.voters[peer].committed = reply.committed;
+  Recall::Voter& voter = recall.voters[peer];
+  if (reply.query.first != recall.first || reply.query.age < now - recall.moment.at || voter.committed)
+    return;
+  voter.committed = reply.committed;
+  voter.has_heeded_time = reply.query.time_ms == ledger::milliseconds_of(recall.moment.time);
+}
+
+Duration Hindsight::longer_of(Duration age, std::optional<ledger::WallTime> since) const {
+  using std::chrono::milliseconds;
+  const ledger::WallTime time = std::chrono::ceil<milliseconds>(context_.settings.wall_clock());
+  if (!since || *since >= time) return age;
+  return std::max<Duration>(age, std::min(time - *since, std::chrono::floor<milliseconds>(kAgeMax)));
+}
+
+Moment Hindsight::making_of(const NewReader& reader, Instant now) const {
+  const Duration age = longer_of(std::min(reader.waited, kAgeMax), reader.made_at);
+  const auto time = std::chrono::floor<std::chrono::milliseconds>(context_.settings.wall_clock() - age);
+  return {now - age, std::max(time, ledger::WallTime{})};
 }
 
 // Readers that come together share one.
-std::shared_ptr<const Recall> Hindsight::recall(MemberId origin, Instant moment) {
+std::shared_ptr<const Recall> Hindsight::recall(MemberId origin, const Moment& moment) {
   const MemberId first = member_at(index_of(origin) - index_of(origin) % RecallReply::kStreamsMax);
   const auto found = std::ranges::find_if(recalls_, [&](const auto& it) {
-    return it->first == first && it->moment <= moment && moment - it->moment < context_.periods.hurried();
+    return it->first == first && it->moment.time <= moment.time && it->moment.at <= moment.at &&
+           moment.at - it->moment.at < context_.periods.hurried();
   });
   if (found != recalls_.end()) return *found;
   return recalls_.emplace_back(std::make_shared<Recall>(Recall{++tickets_, moment, first}));
 }
 
 // No liar can raise it, since an honest voter has named as much.
-std::optional<ledger::Sequence> Hindsight::outcome(const Recall& recall, MemberId origin, Instant now) const {
+std::optional<ledger::Sequence> Hindsight::outcome(const Recall& recall, MemberId origin,
+                                                   bool needs_both_clocks, Instant now) const {
   const std::size_t place = index_of(origin) - index_of(recall.first);
   std::vector<ledger::Sequence> named;
   for (const MemberId voter : context_.other_voters) {
     const auto& committed = recall.voters.of(voter).committed;
+    if (needs_both_clocks && !recall.voters.of(voter).has_heeded_time) continue;
     if (committed && place < committed->size() && (*committed)[place] > 0)
       named.push_back((*committed)[place]);
   }

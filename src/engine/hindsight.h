@@ -1,9 +1,11 @@
-// How far the streams were committed at a moment when this node was out of touch. The voters remember, and it
-// asks them by that moment's age, so no two clocks need agree. Whatever is unsure makes the answer lower.
+// How far the streams were committed at a past moment. The voters remember. The node names the moment by its
+// age and by its wall time, and each voter takes the earlier. So the answer is too high only if a steady
+// clock has stood still and a wall clock was ahead as well. Whatever else is unsure makes it lower.
 #pragma once
 
 #include <list>
 
+#include "engine/claim.h"
 #include "engine/parts.h"
 #include "engine/timeline.h"
 
@@ -13,11 +15,12 @@ namespace tallyrun::engine {
 struct Recall {
   struct Voter {
     int times_asked = 0;
+    bool has_heeded_time = false;
     std::optional<std::vector<ledger::Sequence>> committed;
   };
 
   std::uint64_t ticket = 0;
-  Instant moment;
+  Moment moment;
   MemberId first{};
   MemberMap<Voter> voters;
 };
@@ -31,13 +34,20 @@ class Hindsight {
   void on_query(MemberId peer, const custody::RecallQuery& query, Instant now);
   void on_reply(MemberId peer, const custody::RecallReply& reply, Instant now);
 
-  std::shared_ptr<const Recall> recall(MemberId origin, Instant moment);
+  std::shared_ptr<const Recall> recall(MemberId origin, const Moment& moment);
   // All batches before this one were committed by then. Zero if too few remember; nothing while it waits.
-  std::optional<ledger::Sequence> outcome(const Recall& recall, MemberId origin, Instant now) const;
+  // With `needs_both_clocks`, a voter that has gone by the age alone does not count.
+  std::optional<ledger::Sequence> outcome(const Recall& recall, MemberId origin, bool needs_both_clocks,
+                                          Instant now) const;
+  // What this node remembers itself, or zero.
+  ledger::Sequence remembered(MemberId origin, Instant then) const { return timelines_.of(origin).at(then); }
+  // The earlier of the two moments that the reader's clocks give.
+  Moment making_of(const NewReader& reader, Instant now) const;
 
  private:
   void record(MemberId origin, Instant now);
   void ask(MemberId voter, Instant now);
+  Duration longer_of(Duration age, std::optional<ledger::WallTime> since) const;
   std::vector<MemberId> voters_in_touch(Instant now) const;
 
   Parts& parts_;

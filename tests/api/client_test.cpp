@@ -250,6 +250,21 @@ TEST_F(Client, TakesForNewWhatComesAfterItsSubscriberIsMade) {
   EXPECT_THAT(read_payloads(subscriber, 1), testing::ElementsAre("new"));
 }
 
+TEST_F(Client, TakesForNewAlsoWhatCameBeforeItsNodeAnswered) {
+  start_network(4);
+  kill(0);
+  v1::SubscribeRequest request;
+  request.set_start(v1::SubscribeRequest::START_NEW);
+  client::Subscriber subscriber{must(client::Node::at({member(0).config.api_listen}, 100ms)), request};
+  const auto sender = producer(1);
+  must(sender->save("meanwhile"));
+  ASSERT_EQ(sender->await(v1::LEVEL_COMMITTED), absl::OkStatus());
+  start(0);
+  ASSERT_TRUE(eventually([&] { return client(0).fetch(member(1).id, 1).ok(); }));
+  must(sender->save("after"));
+  EXPECT_EQ(read_payloads(subscriber, 1).front(), "meanwhile");
+}
+
 TEST_F(Client, GetsEachStreamInOnlyOneOfItsShares) {
   start_network(3);
   client::Shares shares{client(0), {}, 2};

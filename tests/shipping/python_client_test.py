@@ -514,6 +514,21 @@ class Reading(ClientTest):
             self.save(origin, b"after")
             self.assertEqual([batch.payload for batch in reading.result()], [b"meanwhile", b"after"])
 
+    def test_from_new_it_misses_nothing_though_it_is_made_while_its_node_is_down(self):
+        origin, peer, *_ = start(lay_out(self, 4))
+        peer.stop()
+        log = peer.home / "tail.log"
+        Process(self, log, PROGRAM, "tail", "--config", peer.config, "--raw", "--from", "new").start()
+        eventually(lambda: "waiting" in log.read_text(), "tail to wait")
+        node = self.enterContext(Node(peer.address, timeout=0.1))
+        subscriber = self.enterContext(Subscriber(node, start="new"))
+        run(PROGRAM, "submit", "--config", origin.config, "--wait", "committed", "--timeout", PATIENCE, "meanwhile")
+        start([peer])
+        self.save(origin, b"after")
+        self.assertEqual([batch.payload for batch in self.read(subscriber, 2)], [b"meanwhile", b"after"])
+        eventually(lambda: "after" in log.read_text().splitlines(), "tail to print")
+        self.assertIn("meanwhile", log.read_text().splitlines())
+
     def test_new_is_what_comes_after_it_was_made(self):
         (member,) = start(lay_out(self, 1))
         self.save(member, b"old")

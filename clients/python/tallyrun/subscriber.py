@@ -1,5 +1,6 @@
 import itertools
 import threading
+import time
 from concurrent import futures
 from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional
 
@@ -21,6 +22,7 @@ _FINAL = {
     "unimplemented",
     "permission_denied",
 }
+_UNPLACED = "the node has yet to say which batches are new"
 _KINDS = {number: name.removeprefix("KIND_").lower() for name, number in delivery_pb2.StreamFault.Kind.items()}
 
 
@@ -54,7 +56,8 @@ class Subscriber:
 
     A stream begins at its position in `cursor`; else where `consumer` last committed; else at `start`, which is
     "beginning", "oldest" or "new". For a consumer, `start` counts only when it is created.
-    With "new", the constructor waits within the node's timeout until the node has fixed that place.
+    With "new", the constructor waits within the node's timeout until the node has fixed that place. A node that
+    answers later still counts from when the subscriber was made.
 
     It gives only committed batches. While they do not commit, `waiting` says why, and `on_wait` is called whenever
     that changes. With the `mode` "tentative" it gives batches sooner, and later a list that may be empty, whenever
@@ -105,7 +108,10 @@ class Subscriber:
         own(self)
         self._responses = self._follow()
         self._opening: futures.Future[list[Any]] = futures.Future()  # what was read before the first `next`
+        self._made_ns, self._made_at_ms = time.monotonic_ns(), time.time_ns() // 1_000_000
+        self._is_late = False  # or else the first call stands for the making, and no clock has a say
         if self._request.start == SubscribeRequest.START_NEW:
+            self._request.waited_ms = 0
             threading.Thread(target=self._open, name="tallyrun-subscriber", daemon=True).start()
         else:
             self._opening.set_result([])
@@ -148,10 +154,18 @@ class Subscriber:
             self._opening.set_exception(failure)
 
     def _await_start(self) -> None:
-        futures.wait([self._opening], self._node.timeout)
+        if futures.wait([self._opening], self._node.timeout).done:
+            return
+        # The first call may not have reached the node yet, and would count from when it does.
+        with self._lock:
+            self._is_late = True
+            if self._call and self._request.waited_ms == 0:
+                self._call.cancel()
 
     def _unpack(self) -> Iterator[list[Batch]]:
         try:
+            if not self._opening.done():
+                self._report_wait(delivery_pb2.SubscribeResponse(waiting={"reason": _UNPLACED}))
             for response in itertools.chain(self._opening.result(), self._responses):
                 if (batches := self._advance(response)) or response.committed:
                     yield batches
@@ -180,6 +194,10 @@ class Subscriber:
         with self._lock:
             if self._closed.is_set():
                 return None
+            if self._is_late and self._request.HasField("waited_ms"):
+                self._request.waited_ms = min((time.monotonic_ns() - self._made_ns) // 1_000_000 + 1, 2**32 - 1)
+                self._request.made_at_ms = self._made_at_ms
+            self._is_late = True
             self._call = self._node.delivery.Subscribe(self._request)
             return self._call
 

@@ -156,11 +156,12 @@ struct OrphanVerdict {
   bool operator==(const OrphanVerdict&) const = default;
 };
 
-// "How far had you seen these streams committed, so long ago?"
+// "How far had you seen these streams committed, so long ago or at that time, whichever is earlier?"
 struct RecallQuery {
   std::uint64_t ticket = 0;
   MemberId first{};
   Duration age{};
+  std::uint64_t time_ms = 0;  // by the wall clock; release 0.6.0 neither sends nor echoes it
 
   bool operator==(const RecallQuery&) const = default;
 };

@@ -146,7 +146,7 @@ class Browser(Reader):
     async def run(self):
         while not self.node.closing.is_set():
             start = self.random.choice([Request.START_OLDEST, Request.START_OLDEST, Request.START_NEW])
-            request = Request(origins=[self.random.choice(self.node.origins)], start=start)
+            request = Request(origins=[self.random.choice(self.node.origins)], start=start, waited_ms=0)
             await self.subscribe(request, dawdle_s=self.random.choice([0, 0.5]))
 
 
