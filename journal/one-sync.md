@@ -38,7 +38,7 @@ Two rules, the same for both stores. No file is added.
 2. **On a slow disk the first copy carries the round's blocks, and is synced beside the segments.** It promises only the round before. A start appends what the segments lack, so it need not know whether that was torn or damaged.
    The store times its small syncs. It carries what a disk of 200 MB/s writes in that time, from 1 ms on. A larger round is quicker with a second sync.
 
-A confirmed block is still taken for torn only after three faults. They were three damages. Now one of them may be a power loss in the seconds before the second copy is synced.
+A confirmed block is still taken for torn only after three faults. They were three damages. Now one of them may be a power loss in the seconds before the second copy is synced. [That was a bug, and was mended later](bug-b169-three-faults.md).
 
 **A fault in the first version.** After a power loss, one copy of the manifest may be the only one to tell of the last round. If a start could read neither that copy nor the segment, it went by the older copies and voided confirmed blocks.
 The model test's 600 seeds passed, and seed 1,227 did not. Such a start is now refused, and no start writes an older manifest over a copy that it could not read. 12,000 seeds then passed.

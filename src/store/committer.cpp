@@ -52,7 +52,8 @@ absl::Status Committer::cut(MemberId origin, const ledger::Tip& tip, Keep keep) 
   TALLYRUN_TRY(latch.note(manifest_file_.prepare(encode(catalog_.manifest()).size() + Manifest::kGrowthMax)));
   catalog_.cut(origin, tip, keep);
   TALLYRUN_TRY(latch.note(fatal(manifest_file_.write_all(encode(catalog_.manifest())))));
-  commit_and_make_room().IgnoreError();  // it only frees segments, which the next can do as well
+  latch.note(carried_files_.remove()).IgnoreError();  // they no longer count
+  commit_and_make_room().IgnoreError();               // it only frees segments, which the next can do as well
   return latch.status();
 }
 
@@ -86,21 +87,34 @@ absl::Status Committer::commit_and_make_room() {
 // The order is the whole argument: the manifest promises only what is durable, and a segment goes only
 // when no copy of the manifest needs it.
 absl::Status Committer::carry_out(const Catalog::Commit& commit, Haste haste) {
-  if (haste == Haste::kQuick) {
-    const Bytes carried = commit.appended.empty() ? Bytes{} : encode_carried(commit.appended);
-    const bool carries = !carried.empty() && find_room_for(carried.size());
-    TALLYRUN_TRY(directory_.latch.status());
-    TALLYRUN_TRY(carries ? sync_segments_beside_copy(commit, carried) : sync_segments(commit));
-    return write_manifest(commit, {.synced = carries ? 0U : 1U, .and_one_unsynced = true});
-  }
+  if (haste == Haste::kQuick) return carry_out_in_haste(commit);
   TALLYRUN_TRY(sync_segments(commit));
   TALLYRUN_TRY(
       write_manifest(commit, {commit.needs_all_copies ? kManifestCopies : kManifestCopiesInEachSync}));
+  if (commit.needs_all_copies) TALLYRUN_TRY(carried_files_.remove());
   TALLYRUN_TRY(make_orphans(directory_.files, directory_.options.directory, commit.orphans, kAsideSuffix));
   for (const std::uint64_t number : commit.untouched)
     TALLYRUN_TRY(remove_if_there(directory_.files, directory_.path_of(number)));
   spares_.retire(commit.unused_segments);
   return absl::OkStatus();
+}
+
+// Two synced files besides the segments must tell of every block. With one, a power loss and two damages
+// would leave just what a power loss alone can leave of a block that was never confirmed.
+absl::Status Committer::carry_out_in_haste(const Catalog::Commit& commit) {
+  const Bytes carried = commit.appended.empty() ? Bytes{} : encode_carried(commit.appended);
+  const bool carries = !carried.empty() && find_room_for(carried.size());
+  TALLYRUN_TRY(directory_.latch.status());
+  bool needs_second_copy = !commit.unsynced.empty();
+  if (carries) {
+    const absl::StatusOr<bool> is_carried_twice = sync_segments_beside_copies(commit, carried);
+    TALLYRUN_TRY(is_carried_twice);
+    needs_second_copy = !*is_carried_twice;
+  } else {
+    TALLYRUN_TRY(sync_segments(commit));
+  }
+  TALLYRUN_TRY(write_manifest(commit, {.synced = carries ? 0U : 1U, .and_one_unsynced = true}));
+  return needs_second_copy ? manifest_file_.catch_up() : absl::OkStatus();
 }
 
 absl::Status Committer::sync_segments(const Catalog::Commit& commit) {
@@ -109,21 +123,31 @@ absl::Status Committer::sync_segments(const Catalog::Commit& commit) {
                               : absl::OkStatus();
 }
 
-// That copy promises no more than the last commit did. Whatever becomes of it, the segments are synced, since
-// no later commit would do that.
-absl::Status Committer::sync_segments_beside_copy(const Catalog::Commit& commit, ByteView carried) {
+// The manifest's copy promises no more than the last commit did. Whatever becomes of it, the segments are
+// synced, since no later commit would do that.
+absl::StatusOr<bool> Committer::sync_segments_beside_copies(const Catalog::Commit& commit, ByteView carried) {
   Latch& latch = directory_.latch;
   absl::Status copied, named;
   std::vector<std::function<void()>> tasks{
       [&] { copied = latch.note(manifest_file_.extend(encoded_, {1}, carried)); }};
   for (const auto& segment : commit.unsynced)
     tasks.emplace_back([&] { latch.note(fatal(segment->file().sync())).IgnoreError(); });
-  if (commit.names_changed)
+  const bool has_room = carried_files_.has_room_for(carried.size()) || has_ample_room_for(carried.size());
+  const absl::StatusOr<bool> is_new = has_room ? carried_files_.prepare() : absl::ResourceExhaustedError("");
+  absl::Status doubled = latch.note(is_new.status());
+  if (doubled.ok()) {
+    tasks.emplace_back([&, generation = manifest_file_.generation()] {
+      doubled = latch.note(carried_files_.write(generation, commit.appended));
+    });
+  }
+  if (commit.names_changed || is_new.value_or(false))
     tasks.emplace_back(
         [&] { named = latch.note(directory_.files.sync_directory(directory_.options.directory)); });
   directory_.files.run_side_by_side(tasks);
   TALLYRUN_TRY(latch.status());
-  return named.ok() ? copied : named;
+  TALLYRUN_TRY(named);
+  TALLYRUN_TRY(copied);
+  return doubled.ok();
 }
 
 // A large manifest gets room for amendments of half its size, so that writing it anew costs at most twice

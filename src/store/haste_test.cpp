@@ -1,7 +1,6 @@
 // Syncs in haste: the manifest carries the blocks, or only one of its copies is synced at once.
 #include <gmock/gmock.h>
 
-#include "base/known_issue.h"
 #include "base/random.h"
 #include "store/test_streams.h"
 
@@ -9,6 +8,9 @@ namespace tallyrun::store {
 namespace {
 
 using testing::IsEmpty;
+
+// Than segments.
+constexpr std::array kOthers{"manifest.0", "manifest.1", "manifest.2", "carried.0", "carried.1"};
 
 struct Case {
   MemberId origin{};
@@ -102,25 +104,66 @@ TEST_P(InHaste, TheLastBlockIsMissedThoughACopyOfTheManifestIsLostToo) {
   }
 }
 
-using KnownIssueOfThreeFaults = InHaste;
-
-// As above, but power fails before the second copy is synced.
-TEST_P(KnownIssueOfThreeFaults, TheLastBlockIsMissed) {
-  int unnoticed = 0;
-  for (int copy = 0; copy < 3; ++copy) {
+TEST_P(InHaste, TheLastBlockIsMissedThoughPowerFailsAnywhereAndAnyOtherFileIsLostToo) {
+  for (std::uint64_t trial = 0; trial < 3000; ++trial) {
     begin_anew();
     ASSERT_OK(save_in_haste());
+    if (trial % 7 == 0) disk.set_capacity(disk.used_bytes() + 20'000);  // too little for a carried file
+    disk.die_after(trial / 5 % 60);
+    std::uint64_t confirmed = 1;
+    while (save_in_haste(random.below(300)).ok()) ++confirmed;
     archive.reset();
-    disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced);
+    trial < 300 ? disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced) : disk.lose_power();
+    disk.set_capacity(1 << 30);
     lose_segments();
-    lose_manifest(copy);
+    disk.remove(directory + "/" + kOthers[trial % 5]).IgnoreError();
     reopen();
-    unnoticed += archive->extent(stream.origin).end != stream.tips.back() ? 1 : 0;
+    const ledger::Tip end = archive->extent(stream.origin).end;
+    ASSERT_GE(end.height, confirmed) << trial;
+    ASSERT_EQ(end, stream.tips[end.height]) << trial;
   }
-  EXPECTED_TO_FAIL(EXPECT_EQ(unnoticed, 0));
 }
 
-INSTANTIATE_TEST_SUITE_P(Of, KnownIssueOfThreeFaults, testing::Values(Case{kSelf, 0ms}, Case{kSelf, 10ms}));
+// A simulated disk runs in turn what a real one runs side by side, and may tear all at once.
+TEST_P(InHaste, TheLastBlockIsMissedThoughTheNextSaveTearsAllThatItSyncsFirst) {
+  for (const char* other : kOthers) {
+    begin_anew();
+    for (int saves = 0; saves < 4; ++saves) ASSERT_OK(save_in_haste());
+    const auto confirmed = disk.snapshot();
+    std::set<std::string> torn;
+    const std::uint64_t syncs = disk.syncs_in_a_row();
+    disk.before_each_sync([&](const std::string& path) {
+      if (disk.syncs_in_a_row() == syncs) torn.insert(path);
+    });
+    ASSERT_OK(save_in_haste());
+    disk.before_each_sync(nullptr);
+    archive.reset();
+    disk.restore(*confirmed);
+    for (const std::string& path : torn) disk.truncate_file(path, 1);
+    lose_segments();
+    disk.remove(directory + "/" + other).IgnoreError();
+    reopen();
+    EXPECT_EQ(archive->extent(stream.origin).end, stream.tips[4]) << other;
+  }
+}
+
+// As a release leaves them that does not know these files.
+TEST_P(InHaste, CarriedFilesBringBackNoBlockThatWasCutOffOrThatAnotherStoreHad) {
+  for (const bool begins_anew : {false, true}) {
+    begin_anew();
+    for (int saves = 0; saves < 2; ++saves) ASSERT_OK(save_in_haste());
+    const auto before = contents();
+    ASSERT_OK(archive->cut(stream.origin, stream.tips[0]));
+    if (begins_anew) begin_anew();
+    archive.reset();
+    for (const auto& [path, bytes] : before) {
+      if (path.find("carried") == path.npos) continue;
+      ASSERT_OK(disk.open(path, Access::kWrite).value()->write(0, bytes));
+    }
+    reopen();
+    EXPECT_EQ(archive->extent(stream.origin).end.height, 0) << begins_anew;
+  }
+}
 
 // In the first start the segments can be read, but it dies. In the second they cannot.
 TEST_P(InHaste, NoStartGoesOnWithoutTheLastBlockWhileTheOnlyCopyThatTellsOfItIsAway) {
@@ -214,9 +257,9 @@ TEST_F(SyncsInARow, AreOneOnASlowDiskUnlessACopyOfTheBlocksWouldTakeLongerThanAn
     disk.set_sync_time(10ms);
     EXPECT_EQ(of_a_save(*stream, 100), 1) << "which begins a segment";
     EXPECT_EQ(of_a_save(*stream, 1'500'000), 1);
-    EXPECT_EQ(of_a_save(*stream, 2'500'000), 2);
+    EXPECT_EQ(of_a_save(*stream, 2'500'000), 3);
     disk.set_sync_time(100us);
-    EXPECT_EQ(of_a_save(*stream, 100), 2);
+    EXPECT_EQ(of_a_save(*stream, 100), 3);
   }
 }
 

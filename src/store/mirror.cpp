@@ -215,10 +215,15 @@ absl::Status Mirror::settle() {
     if (oldest_is_ == Oldest::kJustWritten) oldest_is_ = Oldest::kUnsynced;
     return absl::OkStatus();
   }
-  TALLYRUN_TRY(open_all(value_bytes_));
-  absl::Status synced = sync_oldest();
+  absl::Status synced = catch_up();
   open_.clear();
   return synced;
+}
+
+absl::Status Mirror::catch_up() {
+  if (oldest_is_ == Oldest::kSynced) return absl::OkStatus();
+  TALLYRUN_TRY(open_all(value_bytes_));
+  return sync_oldest();
 }
 
 std::size_t Mirror::room() const {

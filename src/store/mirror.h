@@ -55,6 +55,10 @@ class Mirror {
   absl::Status extend(ByteView value, Copies copies, ByteView rider = {});
   // Syncs a copy that has been left unsynced since before the last call. One that is in use needs none.
   absl::Status settle();
+  // Syncs it now.
+  absl::Status catch_up();
+  // Of the last write, or else of the newest copy that was read.
+  std::uint64_t generation() const { return generation_; }
   // By how much the last value can be extended.
   std::size_t room() const;
 

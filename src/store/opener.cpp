@@ -114,6 +114,7 @@ class Opener {
     log_.directory.salt = manifest->salt;
     log_.catalog.load(*manifest);
     manifest_ = *manifest;
+    if (writable()) Writer{manifest_.carried}.bytes(log_.committer.read_carried());
     // Every block is held against these, and most concern no segment that is here.
     std::erase_if(manifest_.cuts, [&](const Cut& cut) {
       return inventory_.segments.empty() || cut.next_segment <= inventory_.segments.front();

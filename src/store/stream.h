@@ -12,7 +12,8 @@ enum class Store { kOrigin, kReplicas };
 // How a call ends. What it has written survives a power loss either way, and is in two copies.
 enum class Haste {
   kNone,   // both copies are synced
-  kQuick,  // the second is written, and is synced with the next such call, or by Archive::settle
+  kQuick,  // the second is written, and is synced with the next such call, or by Archive::settle.
+           // But new blocks are always told of by two synced files
 };
 
 struct Owner {
