@@ -13,6 +13,13 @@
 
 **Cost.** The alarm for a block that is truly lost comes one attempt later, about a lease. A liar can keep it a warning, which names the liar. Readers and the metrics tell of the damage as before.
 
-## What is left
+## Early advice
 
-A node that gets no later cut for a lease names `resume-order`, and one that gets no proof of a floor for two names `roster floor`. Both say that this is for when nobody has what they lack, but neither has asked.
+A node that got no later cut for a lease named `resume-order`, and one that got no proof of a floor for two named `roster floor`. Both said that this was for when nobody has what they lack, but neither had asked.
+
+Now the first goes by the voters' replies. It names those that have a later cut or have yet to say, if they are enough to prove one. If it hears no quorum, it names the silent. Only otherwise does it name the command.
+The second asks its peers, as for damage, and names the command only once none in touch offers those batches.
+
+**Tests.** `OneOrder.NamesNoResumptionWhileVotersHaveLaterCutsOrMayHave` and `AFloorWithoutProof.BringsNoAdviceToGiveUpBatchesBeforeThePeersHaveAnswered`.
+
+A node that waits for the stable page of the only voter with cuts still names `resume-order`, for the case that the wait lasts. It cannot learn whether that voter has such a page.

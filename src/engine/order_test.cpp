@@ -180,6 +180,25 @@ class OrderAfterLostDisks : public OneOrder {
   }
 };
 
+TEST_F(OneOrder, NamesNoResumptionWhileVotersHaveLaterCutsOrMayHave) {
+  network_.set_retention(5s);
+  network_.start_all();
+  while (network_.status(0).streams.at(0).first_sequence == 1) pay({0}, 10);
+  network_.passes = [](auto, auto, ByteView datagram) {
+    return std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      return request != nullptr && request->subject.kind == custody::Subject::Kind::kCuts;
+    });
+  };
+  network_.wipe(1);
+  network_.start(1);
+  network_.run(30s);
+  EXPECT_THAT(order_at(1).waiting, testing::EndsWith("which these may have: m0, m2, m3"));
+  network_.isolate({1});
+  network_.run(30s);
+  EXPECT_THAT(order_at(1).waiting, testing::EndsWith("these do not answer: m0, m2, m3"));
+}
+
 TEST_F(OrderAfterLostDisks, IsResumedByTheGovernors) {
   ASSERT_THAT(network_.status(1).order.value().waiting, testing::HasSubstr("roster resume-order"));
 

@@ -129,9 +129,19 @@ struct Parts {
                                             floor_tally, checkpoints, announcements, lists};
   custody::FloorSigner floor_signer{context,     outbox,        agreement, ages,        floors,
                                     floor_tally, announcements, consumers, checkpoints, lists};
-  custody::FloorTaker floor_taker{
-      context,       outbox,      random, downloads,   ages,   consumers,
-      announcements, floor_tally, lists,  checkpoints, floors, std::bind_front(&Parts::examine, this)};
+  custody::FloorTaker floor_taker{context,
+                                  outbox,
+                                  random,
+                                  downloads,
+                                  ages,
+                                  consumers,
+                                  announcements,
+                                  floor_tally,
+                                  lists,
+                                  checkpoints,
+                                  floors,
+                                  copies,
+                                  std::bind_front(&Parts::examine, this)};
   custody::Erasures erasures{context, outbox, random, keeper, floor_tally, checkpoints, copies, floors};
   custody::Pins pins{context, ages, consumers, floors, lists, checkpoints};
   custody::Absences absences{context, last_notes, floors, lists,

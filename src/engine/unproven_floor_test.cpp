@@ -1,4 +1,6 @@
 // A node without a copy begins at a floor that enough voters name. They must come to name one.
+#include <gmock/gmock.h>
+
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -51,6 +53,28 @@ TEST(TwoFloorsThatDiffer, LetTheVoterWithTheHigherRecoverFromTheOther) {
   network.wipe(1);
   network.start(1);
   EXPECT_TRUE(network.run_until_read({1}, 0, {"c"}, {3}));
+}
+
+// m3 gets no checkpoint, and no word on who has the batch.
+TEST(AFloorWithoutProof, BringsNoAdviceToGiveUpBatchesBeforeThePeersHaveAnswered) {
+  TestNetwork network{4};
+  network.set_retention(2s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(0, 0, 2));
+  network.run(5s);
+  network.wipe(3);
+  network.passes = [](auto, std::size_t to, ByteView datagram) {
+    return to != 3 || std::ranges::none_of(messages_in(datagram), [](const custody::Message& message) {
+             const auto* fragment = std::get_if<custody::Fragment>(&message);
+             return std::holds_alternative<custody::Keeping>(message) ||
+                    (fragment != nullptr && fragment->subject.kind == custody::Subject::Kind::kCheckpoint);
+           });
+  };
+  network.start(3);
+  network.run(30s);
+  EXPECT_THAT(network.node(3).log, testing::HasSubstr("still fetching what this node lacks"));
+  EXPECT_THAT(network.node(3).log, testing::Not(testing::HasSubstr("roster floor")));
 }
 
 // After its restart, m1 signs less of m0's stream than before, and more of its own.

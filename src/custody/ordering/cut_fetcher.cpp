@@ -72,6 +72,7 @@ void CutFetcher::seek_page(const order::Milestone& end, Instant now) {
 void CutFetcher::on_reply(MemberId voter, const CutReply& reply, Instant now) {
   if (ask_at_ == kLongAgo || !context_.is_voter(voter) || reply.query != query_) return;
   replies_[voter] = reply;
+  lasts_[voter] = reply.last;
   if (query_.number <= log_.last() || reply.page == ledger::Digest{}) return;
   const auto agrees = [&](const auto& other) { return other.second.page == reply.page; };
   if (std::cmp_less(std::ranges::count_if(replies_, agrees), enough())) return;
@@ -79,6 +80,16 @@ void CutFetcher::on_reply(MemberId voter, const CutReply& reply, Instant now) {
   // One page is fetched at a time, and a request for a stable one that the peer lacks would always be first.
   stable_at_ = now + context_.periods.lease();
   downloads_.fetch(kCuts, voter, kPageBytesMax, now, query_.number);
+}
+
+std::vector<MemberId> CutFetcher::provers(Instant now) const {
+  std::vector<MemberId> voters = context_.other_voters;
+  std::erase_if(voters, [&](MemberId voter) {
+    return !context_.carrier.is_live(voter, now) ||
+           (lasts_.contains(voter) && lasts_.at(voter) <= log_.last());
+  });
+  if (voters.size() < enough()) voters.clear();
+  return voters;
 }
 
 void CutFetcher::on_fetched(ByteView document) {

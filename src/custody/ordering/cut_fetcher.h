@@ -38,6 +38,9 @@ class CutFetcher {
   void on_reply(MemberId voter, const CutReply& reply, Instant now);
   void on_fetched(ByteView document);
 
+  // The voters in touch that have a later cut or have yet to say, if they are enough to prove one.
+  std::vector<MemberId> provers(Instant now) const;
+
   void on_query(MemberId peer, const CutQuery& query);
   void on_request(MemberId peer, const FragmentRequest& request);
 
@@ -55,6 +58,7 @@ class CutFetcher {
   StableCut& stable_;
   const Events events_;
   std::map<MemberId, CutReply> replies_;
+  std::map<MemberId, std::uint64_t> lasts_;  // by their latest replies to any query
   CutQuery query_;
   bool is_newcomer_ = false;
   Instant ask_at_ = kLongAgo, choose_at_ = kLongAgo, stable_at_ = kLongAgo;

@@ -161,17 +161,13 @@ order::Counts Orderer::committed_batches(const std::vector<MemberId>& but_for) c
 std::string Orderer::explain_wait(Instant now) const {
   if (standstill_.holds()) return "the governors are resuming the order";
   if (const std::vector<MemberId> lacked = lacked_streams(); !lacked.empty()) {
-    return fmt::format(
-        "this node lacks blocks of {} that it has not ordered, and asks the voters for a later cut{}",
-        context_.names_of(lacked),
-        may_offer_resumption_ ? "; if too few of them have kept one, the governors can end the wait with "
-                                "`tallyrun roster resume-order`"
-                              : "");
+    return fmt::format("this node lacks blocks of {} that it has not ordered, and {}",
+                       context_.names_of(lacked), explain_lack(now));
   }
   if (const std::set<MemberId>& unreadable = running_->transcript.unreadable(); !unreadable.empty()) {
-    return fmt::format(
-        "this node cannot read the next blocks of {}; if no member can, see `tallyrun roster resume-order`",
-        context_.names_of(std::vector<MemberId>{unreadable.begin(), unreadable.end()}));
+    return fmt::format("this node cannot read the next blocks of {}, and {}",
+                       context_.names_of(std::vector<MemberId>{unreadable.begin(), unreadable.end()}),
+                       explain_lack(now));
   }
   const order::Rule& rule = running_->rule;
   const order::Generation generation = static_cast<order::Generation>(rule.configurations().size() - 1);
@@ -192,6 +188,21 @@ std::string Orderer::explain_wait(Instant now) const {
   return silent.empty() ? "the voters have not agreed on the next cut"
                         : "the voters have not agreed on the next cut, and these take no part: " +
                               context_.names_of(silent);
+}
+
+// A resumption is for when the voters have said that they cannot help.
+std::string Orderer::explain_lack(Instant now) const {
+  const std::string asks = "asks the voters for a later cut";
+  if (const std::vector<MemberId> provers = fetcher_.provers(now); !provers.empty())
+    return fmt::format("{}, which these may have: {}", asks, context_.names_of(provers));
+  std::vector<MemberId> silent = context_.other_voters;
+  std::erase_if(silent, [&](MemberId voter) { return context_.carrier.is_live(voter, now); });
+  if (silent.size() + context_.quorum_peers > context_.other_voters.size())
+    return fmt::format("{}; these do not answer: {}", asks, context_.names_of(silent));
+  if (!may_offer_resumption_) return asks;
+  return asks +
+         "; too few in touch have one, so if this lasts the governors can end the wait with "
+         "`tallyrun roster resume-order`";
 }
 
 std::string Orderer::explain_forks() const {

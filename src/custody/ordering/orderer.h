@@ -89,6 +89,7 @@ class Orderer {
   std::vector<MemberId> unshared_streams() const;
   order::Counts committed_batches(const std::vector<MemberId>& but_for = {}) const;
   std::string explain_wait(Instant now) const;
+  std::string explain_lack(Instant now) const;
   std::string explain_forks() const;
   void decide();
   void vote(Instant now);

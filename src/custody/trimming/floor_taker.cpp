@@ -129,14 +129,24 @@ void FloorTaker::await_proof(MemberId origin, std::span<const MemberId> voters, 
     return void(unproven_.erase(origin));
   Unproven& unproven = unproven_.try_emplace(origin, Unproven{end, now}).first->second;
   if (unproven.end != end) unproven = {end, now};
+  if (now - unproven.since < context_.periods.lease()) return;
+  const std::optional<MemberId> holder = copies_.who_says(origin, [&](const Keeping::Word& word) {
+    return word.offered_from <= end.offset && end.offset < word.offered_until;
+  });
   if (now - unproven.since < 2 * context_.periods.lease()) return;
   unproven.since = now;
-  outbox_.warn(
-      "floor", origin,
-      fmt::format("the stream of {} is said to be trimmed before batch {} by {}, but too few voters have "
-                  "signed that; if no member has the batches that this node lacks, the governors can end "
-                  "the wait with `tallyrun roster floor`",
-                  context_.name_of(origin), shown.next_sequence, context_.names_of(voters)));
+  const std::string remedy =
+      holder
+          ? fmt::format("still fetching what this node lacks, which {} may have", context_.name_of(*holder))
+      : copies_.is_anybody_away() || !copies_.is_anybody_in_touch()
+          ? "bring back the members that are away. If they are gone or lack those batches too, the governors "
+            "can end the wait with `tallyrun roster floor`"
+          : "no member offers the batches that this node lacks, so the governors can end the wait with "
+            "`tallyrun roster floor`";
+  outbox_.warn("floor", origin,
+               fmt::format("the stream of {} is said to be trimmed before batch {} by {}, but too few voters "
+                           "have signed that; {}",
+                           context_.name_of(origin), shown.next_sequence, context_.names_of(voters), remedy));
 }
 
 // One that is not at hand is made, if the peer goes on asking.

@@ -3,6 +3,7 @@
 #include "custody/trimming/ages.h"
 #include "custody/trimming/consumers.h"
 #include "custody/trimming/floor_tally.h"
+#include "custody/trimming/peer_copies.h"
 
 namespace tallyrun::custody {
 
@@ -19,7 +20,7 @@ class FloorTaker {
 
   FloorTaker(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, const Ages& ages,
              const Consumers& consumers, const Announcements& announcements, const FloorTally& tally,
-             Lists& lists, Checkpoints& checkpoints, Floors& floors, OnStray on_stray)
+             Lists& lists, Checkpoints& checkpoints, Floors& floors, PeerCopies& copies, OnStray on_stray)
       : context_{context},
         outbox_{outbox},
         random_{random},
@@ -31,6 +32,7 @@ class FloorTaker {
         lists_{lists},
         checkpoints_{checkpoints},
         floors_{floors},
+        copies_{copies},
         on_stray_{std::move(on_stray)} {}
 
   void on_request(MemberId peer, const FragmentRequest& request, Instant now);
@@ -75,6 +77,7 @@ class FloorTaker {
   Lists& lists_;
   Checkpoints& checkpoints_;
   Floors& floors_;
+  PeerCopies& copies_;
   const OnStray on_stray_;
   MemberMap<Storing> storing_;             // by origin
   std::map<MemberId, Unproven> unproven_;  // by origin
