@@ -82,6 +82,23 @@ TEST_F(RosterChange, AMemberLeavesWhileItSavesAndNoBatchWithAReceiptIsLost) {
   ASSERT_TRUE(load_->flows());
 }
 
+TEST_F(RosterChange, ALeaverStaysAndSavesAgainOnceItsLeaveIsCancelled) {
+  const auto state = [&] { return network_.api(3).status().value_or(v1::NodeStatus{}).state(); };
+  const auto is_handed_over = [&] { return network_.api(0).status()->members(3).handed_over(); };
+  load_->stop_producing_at(3);
+  ASSERT_TRUE(change({"leave", "node3"}));
+  ASSERT_TRUE(eventually(is_handed_over));
+  EXPECT_EQ(state(), "leaving");
+
+  ASSERT_TRUE(change({"leave", "node3", "--cancel"}));
+  ASSERT_TRUE(eventually([&] { return state() == "serving" && !is_handed_over(); })) << state();
+  EXPECT_THAT(
+      network_.edit_roster({"release", "node3", "--node", network_.member(0).config.api_listen}).output,
+      testing::HasSubstr("has not handed over"));
+  load_->produce_at(3, network_.member(3).producer_key);
+  ASSERT_TRUE(load_->flows());
+}
+
 TEST_F(RosterChange, AMemberThatWasExpelledWhileItWasDownIsToldAtItsNextStart) {
   load_->stop_producing_at(3);
   ASSERT_TRUE(load_->flows());
