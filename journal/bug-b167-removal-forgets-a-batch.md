@@ -36,6 +36,34 @@
 
 **Cost.** Any such file, however old, stops a planned removal until a person acts. So does that of a revoked producer's batch. The leaver's status says what to do.
 
+## An unheard disk
+
+**Found by** reading the first fix. A disk that nobody had heard from held up nothing: a site that had been down ever since the failover, a standby on 0.6.0, or a holder of orphans that was away throughout. `release` passed, and the stream was closed without the batch.
+
+**Cause.** The leaver took silence for an empty disk. We had thought that nobody can know of such a batch. That is so, but the leaver can know whether there may be one.
+
+**Fix.** It waits for every disk that may have one, until that has spoken or the governors give it up.
+
+| disk | may have one if | it is cleared by | or by the governors' |
+| --- | --- | --- | --- |
+| the other site | the leaver's epoch is past the first era, which every other disk ends | its greeting as a standby, or its last note when it stopped for a waiting standby | dropping the address |
+| an absent member | the leaver has recovered within the retention | a note in this epoch that tells of no orphans | suspension |
+
+The greeting now has the release's level, so the silence of 0.6.0 is not taken for a word. The leaver believes more voters than may lie. They keep the word for the era, so a restart loses nothing.
+
+| option | why not |
+| --- | --- |
+| Wait only if this disk has fetched a history that it lacked. | A copy that is up to date fetches nothing, and the first site may have saved more. |
+| Clear the other site only by its greeting. | A failback by the manual stops that node, and the removal then waited for no reason. Two older tests showed that flow. |
+| Let the peers remember a failover. | They forget it when they restart. |
+
+**Tests.** `AnUnheardSite.…`, `StrandedBatch.IsNotForgottenIfTheNodeThatStopsForItComesBackInstead`, `StrandedBatch.LeavesTheOtherSiteInDoubtAfterAFailbackByACrash` and `OrphansAndALeaver.WhoseHolderIsAwayThroughoutHoldItUpUntilThatReturns`.
+`RosterChange.ALeaverStaysAndSavesAgainOnceItsLeaveIsCancelled` runs `roster leave --cancel` on real nodes.
+
+**Cost.** A reboot begins an era too, since it looks like a copy. So a leaver with several addresses that has ever rebooted must run its standby, or have the other addresses dropped. Its status says so.
+That word passes only through voters on this release. A leaver that has lost its disk within the retention waits for a dead member's suspension.
+
 ## What is left
 
-A disk that nobody has heard from cannot hold up a removal: a site that has been down ever since the failover, a standby on 0.6.0, or a holder that is away throughout. Its node names the batches when it returns.
+A leaver on 0.6.0 waits only for what its peers have heard. Orphans whose holder is away for longer than the retention are set aside there, as they would be without a removal.
+A peer takes the node that follows a clean stop for the standby. It is wrong if that standby dies within the lease, and the node that stopped comes back after a reboot or on an empty disk.

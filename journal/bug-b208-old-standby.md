@@ -9,12 +9,21 @@
 **Fix.** A peer that hears a node which lacks the newest roster, and whose release is below that roster's level, lets the member's other node in at once. Its status names the member.
 Who holds the place decides only who is heard, and no safety rule rests on it.
 
-**Rejected.** Refusing keys to a node with an old roster would also shut out a sound one that has yet to catch up. The greeting does not carry the release, and a released node cannot be made to send it.
+**Rejected.** Refusing keys to a node with an old roster would also shut out a sound one that has yet to catch up.
 
 **Tests.** `SecondNode.OnAReleaseThatCannotFollowTheRosterKeepsTheFirstOutNoLonger` and `Diagnosis.NamesAMemberWhoseReleaseCannotFollowTheRoster`.
 
 **Cost.** If both nodes of a member are left behind, they may take the place in turns. Neither could save anyway.
 
+## The level rose without the standby
+
+**Cause.** Nobody learnt a standby's release before it took the place.
+
+**Fix.** The greeting has the level, in bytes that earlier releases leave zero. So such a standby says something after all: it has level 4 at most. The peers tell the member's own node in their notes.
+While it waits, no node takes or votes for a roster with a higher level, unless that suspends the member. `status` names it, before and after the level has risen.
+
+**Tests.** `BelowTheHighestLevel.AStandbyOnAnEarlierReleaseHoldsTheLevelBackAtEveryNode`, and the diagnosis's as above.
+
 ## What is left
 
-Nobody learns a standby's release before it takes the place, so the level can rise without it. The old node itself still says that it will take over.
+The level can rise while an old standby is down. One on 0.5.0 passes for level 4. The old node itself still says that it will take over, and cannot be changed.

@@ -18,11 +18,11 @@ We let a node give way also once its replicas' upkeep had hung for two leases, o
 An outside test then filled the standby's disk too. The first node, which still saved, gave way and became `replaced`. The standby could not store the log, and the member was down until a person acted.
 With only its replicas full, the standby kept giving way to the replaced node, for 11 s each time. That is worse than the bug.
 
-The peers count any node that they turn away as a standby, even one that is unfit or `replaced`. That costs little only while the node that gives way cannot save.
+The peers counted any node that they turned away as a standby, even one that was unfit or `replaced`. [That is mended](bug-unfit-standby.md).
 
 **Test.** `SecondNode.ThatCouldNotSaveLeavesThePlaceToAFirstWhoseReplicasAreFull`.
 
 ## What is left
 
-A replicas' disk that only hangs or is full moves nothing: `KnownIssueOfHungReplicas.…`. A standby would first have to say in its greeting that it is fit to take over.
+A replicas' disk that only hangs or is full moves nothing: `KnownIssueOfHungReplicas.…`. A standby now says whether it is fit, but not whether the log would fit its disk.
 After SIGUSR1 the standby still waits for a lease of silence, as the manual says.

@@ -73,7 +73,8 @@ void Clone::poll(Instant now) {
     const bool refuses = peer.would_turn_clone_away(id);
     process_->refused_at[train.to] = refuses ? now : kLongAgo;
     process_->engine->on_verdict(
-        train.to, {refuses ? std::optional{"its other address"} : std::nullopt, peer.engine().posture()},
+        train.to,
+        {refuses ? std::optional{"its other address"} : std::nullopt, peer.engine().candidacy().posture},
         now);
   }
   enter(20ms, std::bind_front(&Clone::poll, this));
@@ -89,7 +90,7 @@ void Clone::check_silence(Instant now) {
   process_->polls_refused = is_refused ? process_->polls_refused + 1 : 0;
   if (process_->polls_refused < 2) return;
   was_told_ = true;
-  world_.trace.expect(is_standing_by(process_->engine->posture()), "a second node stands by",
+  world_.trace.expect(is_standing_by(process_->engine->candidacy().posture), "a second node stands by",
                       "the clone of {} speaks, though most voters turn it away", original_.id());
 }
 

@@ -76,6 +76,8 @@ Answer who_is_current(const v1::NodeStatus& status, const Groups& groups) {
     if (it.live() && it.id() != status.member() && !it.version().empty() &&
         it.feature_level() < status.roster_feature_level())
       outdated.push_back(it.name());
+    if (it.standby_feature_level() > 0 && it.standby_feature_level() < status.roster_feature_level())
+      outdated.push_back("the standby of " + it.name());
   }
   if (!outdated.empty()) {
     add(answer, Concern::kAlarm,

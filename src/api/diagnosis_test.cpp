@@ -39,6 +39,9 @@ TEST_F(Diagnosis, NamesAMemberWhoseReleaseCannotFollowTheRoster) {
   member(3).set_version("0.6.0");
   member(3).set_feature_level(4);
   EXPECT_EQ(answer(0), "No. On a release that cannot follow the roster: lima.");
+  member(2).set_feature_level(4);
+  member(2).set_standby_feature_level(3);
+  EXPECT_EQ(answer(0), "No. On a release that cannot follow the roster: the standby of lima.");
 }
 
 TEST_F(Diagnosis, NamesASuspendedMemberThoughItIsCurrent) {

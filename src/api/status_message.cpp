@@ -168,6 +168,7 @@ void fill(v1::MemberStatus& message, const custody::StreamStatus& stream) {
   message.set_frozen(stream.frozen);
   message.set_damaged_bytes(stream.damaged_bytes);
   message.set_not_storing(stream.not_storing);
+  message.set_standby_feature_level(stream.standby_level);
   message.set_own_bytes_unheld(stream.own_bytes_unheld);
   message.set_own_bytes_unconsumed(stream.own_bytes_unconsumed);
 }

@@ -29,6 +29,15 @@ inline bool is_standing_by(Posture posture) {
   return posture == Posture::kStandingBy || posture == Posture::kStandingByWithBatches;
 }
 
+// The same, with what matters only to a peer that turns the node away.
+struct Candidacy {
+  Posture posture{};
+  bool is_fit = true;              // it would take the place, and its disks could save
+  std::uint8_t feature_level = 0;  // of its release. 0.6.0 says neither that nor whether it has batches
+
+  bool operator==(const Candidacy&) const = default;
+};
+
 // A peer's answer to a node that has dialled it.
 struct Verdict {
   std::optional<std::string>

@@ -94,6 +94,8 @@ std::string feature_level_text(const v1::NodeStatus& status) {
   std::vector<std::string> awaited;
   for (const v1::MemberStatus& member : status.members()) {
     if (member.feature_level() < self->feature_level()) awaited.push_back(member.name());
+    if (member.standby_feature_level() > 0 && member.standby_feature_level() < self->feature_level())
+      awaited.push_back("the standby of " + member.name());
   }
   return fmt::format("The feature level is {}. Level {} awaits {}.\n", status.roster_feature_level(),
                      self->feature_level(), awaited.empty() ? "only the governors" : api::list_text(awaited));

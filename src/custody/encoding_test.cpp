@@ -35,6 +35,11 @@ TEST(Note, NamesThoseWhoArePastTheLongestLag) {
   EXPECT_EQ(parse_note(encode(note)), note);
 }
 
+TEST(Note, TellsOfTheRecipientsStandby) {
+  expect_round_trip_and_no_prefix(Note{.standby_level = 5, .is_standby_clear = true, .stops_clear = true},
+                                  parse_note);
+}
+
 TEST(Note, SurvivesEncoding) {
   const Note note{1,    {5, 6}, 2,        3,  7,    4,    true, true, true,
                   true, {8, 9}, {11, 12}, 10, true, true, true, 14,   15};
@@ -44,10 +49,10 @@ TEST(Note, SurvivesEncoding) {
 
 TEST(Note, OfALaterReleaseIsReadWithoutItsFlagsAndExtensions) {
   Bytes bytes = encode(Note{.roster_version = 3});
-  const Bytes flags_512_and_2_to_20{0x80, 0x84, 0x40}, extension_5{5, 2, 0xff, 0xff, 0};
+  const Bytes flags_512_and_2_to_20{0x80, 0x84, 0x40}, extension_99{99, 2, 0xff, 0xff, 0};
   bytes.erase(bytes.begin());
   bytes.insert(bytes.begin(), flags_512_and_2_to_20.begin(), flags_512_and_2_to_20.end());
-  Writer{bytes}.bytes(extension_5);
+  Writer{bytes}.bytes(extension_99);
   EXPECT_EQ(parse_note(bytes), (Note{.roster_version = 3}));
 }
 

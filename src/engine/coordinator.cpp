@@ -159,6 +159,7 @@ void Coordinator::tick(Instant now) {
   parts_.signer.tick(now);
   parts_.mender.tick(now);
   parts_.downloads.tick(now);
+  parts_.standbys.tick(now);
   parts_.rosters.tick(now);
   parts_.agreement.tick(now);
   parts_.lineages.tick();

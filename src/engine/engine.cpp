@@ -87,11 +87,11 @@ void Engine::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
   coordinator_->service().failover().on_verdict(peer, verdict, now);
 }
 
-void Engine::on_turned_away(MemberId peer, Posture posture, Instant now) {
-  coordinator_->service().failover().on_turned_away(peer, posture, now);
+void Engine::on_turned_away(MemberId peer, Candidacy candidacy, Instant now) {
+  parts_.standbys.on_turned_away(peer, candidacy, now);
 }
 
-Posture Engine::posture() const { return coordinator_->service().failover().posture(); }
+Candidacy Engine::candidacy() const { return coordinator_->service().failover().candidacy(); }
 
 absl::Status Engine::check_not_replaced(Instant now) const {
   if (!coordinator_->service().may_be_replaced(now)) return absl::OkStatus();

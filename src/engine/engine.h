@@ -91,8 +91,8 @@ class Engine {
 
   void on_verdict(MemberId peer, const Verdict& verdict, Instant now);
   // The transport has made a second node of that peer wait.
-  void on_turned_away(MemberId peer, Posture posture, Instant now);
-  Posture posture() const;
+  void on_turned_away(MemberId peer, Candidacy candidacy, Instant now);
+  Candidacy candidacy() const;
   // UNAVAILABLE while this member's other node may have done more than this one knows.
   absl::Status check_not_replaced(Instant now) const;
   // For so long an origin may go on saving after it was last heard.

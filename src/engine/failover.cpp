@@ -19,35 +19,12 @@ void Failover::on_verdict(MemberId peer, const Verdict& verdict, Instant now) {
 void Failover::on_note(MemberId peer, const custody::Note& note, Instant now) {
   refusing_key_.erase(peer);
   verdicts_.on_note(peer, now);
+  parts_.standbys.on_note(peer, note);
   told_of_standby_at_[peer] = note.has_standby ? std::optional{now} : std::nullopt;
   if (note.restarts) restarting_.push_back(peer);
   if (note.roster_version >= context_.roster->version) return;
   const std::optional<Version> version = context_.carrier.version_of(peer);
   if (version && version->feature_level < context_.roster->feature_level) outdated_.push_back(peer);
-}
-
-// A node learns only from this answer that it stands by, and says what it has a lease later.
-void Failover::on_turned_away(MemberId peer, Posture posture, Instant now) {
-  turned_away_at_[peer] = now;
-  if (posture == Posture::kStandingBy) {
-    stranded_in_.erase(peer);
-  } else {
-    stranded_in_[peer] = parts_.last_notes.of(peer).pulse.epoch;
-  }
-}
-
-// A node that is turned away asks again within a lease.
-bool Failover::has_standby(MemberId peer, Instant now) const {
-  return turned_away_at_.of(peer) > now - 2 * context_.periods.lease();
-}
-
-// Its silence changes nothing, unless it may have taken over, or the governors have given up its site.
-bool Failover::has_stranded_batches(MemberId peer, Instant now) const {
-  const auto found = stranded_in_.find(peer);
-  const ledger::Member* member = context_.roster->find(peer);
-  return found != stranded_in_.end() && member != nullptr &&
-         (has_standby(peer, now) ||
-          (found->second == parts_.last_notes.of(peer).pulse.epoch && !member->other_addresses.empty()));
 }
 
 // A standby must hold the same log. So where that has filled the disk, it would only be stuck, and not even
@@ -71,7 +48,9 @@ bool Failover::is_standby_within_reach(Instant now) const {
 // It only falls silent, so the takeover is as safe as after a crash.
 void Failover::consider_giving_way(Instant now) {
   if (!parts_.saver.disk_full(now) && !parts_.disks.is_nearly_full()) had_room_at_ = now;
-  if (state_ || now < give_way_at_ || !is_disk_unfit(now) || !is_standby_within_reach(now)) return;
+  const bool is_unfit = is_disk_unfit(now);
+  is_fit_ = !is_unfit && had_room_at_ == now;
+  if (state_ || now < give_way_at_ || !is_unfit || !is_standby_within_reach(now)) return;
   aside_until_ = now + 2 * context_.periods.lease();
   give_way_at_ = aside_until_ + leases_between_tries_ * context_.periods.lease();
   leases_between_tries_ = std::min(2 * leases_between_tries_, kLeasesBetweenTriesMax);
@@ -126,11 +105,15 @@ void Failover::enter(std::optional<State> state, std::string rival) {
   parts_.outbox.inform("failover", "the voters hear no other node of this member, so this one goes on");
 }
 
+// No node should give way to one that has a full disk, whoever has filled it.
+Candidacy Failover::candidacy() const {
+  const std::optional<Version> version = context_.carrier.version_of(context_.self);
+  return {posture(), is_fit_ && state_ != State::kReplaced,
+          static_cast<std::uint8_t>(version.value_or(Version{}).feature_level)};
+}
+
 Posture Failover::posture() const {
-  if (state_) {
-    const bool has_none = describe_stranded().empty() && !parts_.orphan_holder.may_hold_own();
-    return has_none ? Posture::kStandingBy : Posture::kStandingByWithBatches;
-  }
+  if (state_) return may_have_stranded() ? Posture::kStandingByWithBatches : Posture::kStandingBy;
   if (standing() == Standing::kIntact && has_other_address()) return Posture::kIntactHere;
   return standing() >= Standing::kIntact ? Posture::kIntact : Posture::kStarting;
 }
@@ -177,6 +160,14 @@ bool Failover::could_catch_up(const custody::Verdicts::Tally& tally) const {
       static_cast<std::size_t>(std::ranges::count_if(context_.other_voters, is_beyond_doubt));
   return std::min(tally.intact, beyond_doubt) >= intact_needed() ||
          tally.sure.size() >= context_.roster->commit_quorum();
+}
+
+bool Failover::stops_clear() const {
+  return parts_.startup.is_stopped() && has_other_address() && !restarts_ && !may_have_stranded();
+}
+
+bool Failover::may_have_stranded() const {
+  return !describe_stranded().empty() || parts_.orphan_holder.may_hold_own();
 }
 
 // A start that was cut short has moved them from the log to files of orphans. Empty if there are none.

@@ -3,7 +3,8 @@
 //   standby    while as many voters turn it away as welcome it, so peers that are split between the two soon
 //              agree. On what may be a spare disk, also until enough intact voters welcome it for it to catch
 //              up. So no outage of the others puts it in the place of a node whose disk they will need.
-//              Also for two leases if its disk is unfit and the other node is waiting, which then takes over.
+//              Also for two leases if its disk is unfit and the other node is waiting and fit, which then
+//              takes over.
 //   replaced   most voters have turned it away after it has been in service. That lasts until a restart, so
 //              two nodes never take turns.
 #pragma once
@@ -27,18 +28,16 @@ class Failover {
   // Of this node's stop.
   void announce_restart(Instant now) { restarts_ = has_other_address() && !is_disk_unfit(now); }
   bool restarts() const { return restarts_; }
+  // It leaves the place to its standby, and the stream lacks none of its batches.
+  bool stops_clear() const;
 
-  // Of the peers' second nodes.
-  void on_turned_away(MemberId peer, Posture posture, Instant now);
-  bool has_standby(MemberId peer, Instant now) const;
-  // Its standby has said that it has saved batches which the stream may lack.
-  bool has_stranded_batches(MemberId peer, Instant now) const;
+  // Of the peers.
   std::vector<MemberId> take_restarting() { return std::exchange(restarting_, {}); }
   std::vector<MemberId> take_outdated() { return std::exchange(outdated_, {}); }
 
   // Nothing while the node may speak.
   std::optional<custody::State> state() const { return state_; }
-  Posture posture() const;
+  Candidacy candidacy() const;
   bool has_rival() const { return state_ && !rival_.empty(); }
   // It keeps silent because of its disk.
   bool has_given_way() const { return state_ && gave_way_; }
@@ -50,6 +49,8 @@ class Failover {
 
  private:
   quorum::Standing standing() const { return parts_.standings.catch_up().standing(context_.self); }
+  Posture posture() const;
+  bool may_have_stranded() const;
   std::string describe_stranded() const;
   bool is_disk_unfit(Instant now) const;
   bool is_standby_within_reach(Instant now) const;
@@ -66,14 +67,12 @@ class Failover {
   std::string rival_;
   std::set<MemberId> refusing_key_;
   Instant count_at_ = kLongAgo, recheck_at_ = kLongAgo;
-  MemberMap<std::optional<Instant>> turned_away_at_;
   MemberMap<std::optional<Instant>> told_of_standby_at_;  // by each peer
-  std::map<MemberId, ledger::Incarnation> stranded_in_;   // the epoch of the peer's node in service then
   std::vector<MemberId> restarting_, outdated_;
   Instant had_room_at_ = kLongAgo;
   Instant aside_until_ = kLongAgo, give_way_at_ = kLongAgo;  // the second: again, at the earliest
   int leases_between_tries_ = 4;
-  bool gave_way_ = false, restarts_ = false;
+  bool is_fit_ = true, gave_way_ = false, restarts_ = false;
   bool has_begun_ = false, has_served_ = false, may_be_spare_ = false, knows_later_start_ = false;
 };
 

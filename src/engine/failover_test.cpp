@@ -4,7 +4,9 @@
 #include "base/incumbent.h"
 #include "base/known_issue.h"
 #include "custody/delivering/inventory.h"
+#include "custody/state/context.h"
 #include "engine/test_network.h"
+#include "ledger/roster_chain.h"
 
 namespace tallyrun::engine {
 namespace {
@@ -26,7 +28,7 @@ class SecondNode : public testing::Test {
     ledger::Roster roster = *network.roster;
     for (ledger::Member& member : std::span{roster.members}.first(with_two_sites))
       member.other_addresses = {member.name + ".second:7400"};
-    roster.feature_level = ledger::kFeatureLevel;
+    roster.feature_level = feature_level;
     network.found(roster);
     network.start_all();
     network.add_node();
@@ -63,12 +65,18 @@ class SecondNode : public testing::Test {
     while (network.now < end && network.state(node) == State::kServing) network.run(2ms);
     return network.now >= end && network.status(node).incarnation == epoch;
   }
-  void fail_replicas() {
-    store::MemoryFileSystem& disk = network.node(kFirst).disk;
+  void fail_replicas(std::size_t node = kFirst) {
+    store::MemoryFileSystem& disk = network.node(node).disk;
     disk.before_each_sync(
         [&disk](const std::string& path) { disk.fail_syncs(path.starts_with("replicas")); });
   }
   void cut_off(std::size_t node) { cuts = {{node, 1}, {node, 2}, {node, 3}}; }
+
+  Candidacy candidacy_of(std::size_t node) {
+    const Candidacy said = network[node].candidacy();
+    if (!is_standby_old) return said;
+    return {is_standing_by(said.posture) ? Posture::kStandingBy : said.posture};
+  }
 
   bool carry(std::size_t from, std::size_t to, ByteView datagram) {
     if (from != kFirst && from != kSecond && to != kFirst) return true;
@@ -86,10 +94,10 @@ class SecondNode : public testing::Test {
     if (network.node(peer).outdated.erase(member_at(0)) > 0) incumbent.on_outdated(network.now);
     const bool must_wait = incumbent.wait_for(HostId{node}, network[peer].lease(), network.now) > 0s;
     const std::string rival = node == kFirst ? "second:7400" : "first:7400";
-    network[node].on_verdict(member_at(peer),
-                             {must_wait ? std::optional{rival} : std::nullopt, network[peer].posture()},
-                             network.now);
-    if (must_wait) network[peer].on_turned_away(member_at(0), network[node].posture(), network.now);
+    network[node].on_verdict(
+        member_at(peer), {must_wait ? std::optional{rival} : std::nullopt, network[peer].candidacy().posture},
+        network.now);
+    if (must_wait) network[peer].on_turned_away(member_at(0), candidacy_of(node), network.now);
     if (must_wait || stands_by(network.state(node))) return false;
     incumbent.appoint(HostId{node});
     incumbent.on_heard(HostId{node}, network.now);
@@ -99,6 +107,8 @@ class SecondNode : public testing::Test {
 
   TestNetwork network{4};
   std::size_t with_two_sites = 4;
+  ledger::FeatureLevel feature_level = ledger::kFeatureLevel;
+  bool is_standby_old = false;  // it greets as release 0.6.0 does
   std::map<std::size_t, Incumbent> incumbents;
   std::set<std::pair<std::size_t, std::size_t>> cuts;  // between a node of m0 and a peer
   std::uint64_t number = 0, seed = 1000;
@@ -228,6 +238,27 @@ TEST_F(SecondNode, IsNotNeededForTheFirstToTellOfFailedReplicasAndGoOnSaving) {
   EXPECT_TRUE(all_read({"one", "two", "three"}));
 }
 
+TEST_F(SecondNode, WhoseDiskIsFullLeavesThePlaceToAFirstThatStillSaves) {
+  network.node(kSecond).disk.set_capacity(50'000);
+  start_second();
+  network.run(3s);
+  fail_replicas();
+  network.save(1, 1, "for the replicas");
+  EXPECT_TRUE(keeps_serving(kFirst));
+  network.node(kSecond).disk.set_capacity(1 << 30);
+  EXPECT_TRUE(network.run_until_serving(kSecond));
+}
+
+TEST_F(SecondNode, GivesNoWayToAFirstThatIsReplaced) {
+  cut_off(kFirst);
+  fail_over();
+  cuts.clear();
+  ASSERT_TRUE(becomes(kFirst, State::kReplaced));
+  fail_replicas(kSecond);
+  network.save(1, 1, "for the replicas");
+  EXPECT_TRUE(keeps_serving(kSecond));
+}
+
 using KnownIssueOfHungReplicas = SecondNode;
 
 TEST_F(KnownIssueOfHungReplicas, MakeTheFirstGiveWayToAStandbyThatIsFit) {
@@ -276,6 +307,59 @@ TEST_F(SecondNode, LeavesThePlaceToAFirstWhoseOwnLogHasFilledItsDisk) {
   for (const Instant end = network.now + 20s; network.now < end; network.run(50ms))
     ASSERT_EQ(refusal(), Reason::kDiskFull);
   EXPECT_EQ(network.state(kSecond), State::kStandby);
+}
+
+TEST_F(SecondNode, LeavesThePlaceToAFirstWhoseStoresWereMeasuredAtDifferentTimes) {
+  network.stop(kFirst);
+  network.node(kFirst).disk.set_capacity(16 << 20);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  TestNetwork::Node& first = network.node(kFirst);
+  first.slow_executor = custody::upkeep_of(store::Store::kOrigin);
+  network.run(2s);
+  for (std::uint64_t count = 1; count <= 50; ++count) network.save(1, count, std::string(100'000, 'x'));
+  ASSERT_TRUE(network.run_until([&] { return network.status(kFirst).replica_bytes > 5'000'000; }));
+  first.slow_executor.reset();
+  std::ranges::move(std::exchange(first.hanging, {}), std::back_inserter(first.completions));
+  network.run(2s);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  start_second();
+
+  for (const std::size_t bytes : {100'000, 1000, 1}) {
+    ASSERT_TRUE(network.run_until_serving(kFirst));
+    while (!network.refusal(kFirst, network.batch(0, ++number, std::string(bytes, 'x')))) continue;
+  }
+  network.run(20s);
+  EXPECT_EQ(network.state(kFirst), State::kDiskFull);
+}
+
+class BelowTheHighestLevel : public SecondNode {
+ protected:
+  BelowTheHighestLevel() { feature_level = ledger::kFeatureLevel - 1; }
+};
+
+TEST_F(BelowTheHighestLevel, AStandbyOnAnEarlierReleaseHoldsTheLevelBackAtEveryNode) {
+  is_standby_old = true;
+  start_second();
+  network.run(3s);
+  ledger::Roster next = ledger::child_of(network.roster);
+  next.feature_level = ledger::kFeatureLevel;
+  next.sign(test_key(0, kGovernorKey));
+  const auto apply_at = [&](std::size_t node) {
+    absl::Status answer = absl::UnknownError("no answer");
+    network[node].apply_roster(
+        std::make_shared<const ledger::Roster>(next), [&](absl::Status it) { answer = std::move(it); },
+        network.now);
+    network.run(5s);
+    return answer;
+  };
+  for (const std::size_t node : {0, 1, 2, 3}) {
+    EXPECT_EQ(network.status(node).streams.at(0).standby_level, ledger::kLevelOfOrder);
+    EXPECT_THAT(apply_at(node).ToString(), HasSubstr("standby on an earlier release: m0."));
+  }
+  is_standby_old = false;
+  network.run(3s);
+  EXPECT_EQ(apply_at(kFirst), absl::OkStatus());
 }
 
 TEST_F(SecondNode, NeverSavesWhileTheFirstStillDoes) {
@@ -341,7 +425,7 @@ class StrandedBatch : public SecondNode {
     cuts.clear();
     fail_over();
     save(kSecond, "two");
-    stand_by();
+    if (is_first_heard) stand_by();
   }
   void stand_by() {
     network.start(kFirst);
@@ -360,7 +444,68 @@ class StrandedBatch : public SecondNode {
   [[nodiscard]] bool is_handed_over() {
     return network.run_until([&] { return network.status(1).streams.at(0).handed_over; });
   }
+
+  bool is_first_heard = true;
 };
+
+class AnUnheardSite : public StrandedBatch {
+ protected:
+  AnUnheardSite() { is_first_heard = false; }
+};
+
+TEST_F(AnUnheardSite, HoldsUpAPlannedRemovalUntilItsBatchIsSavedAgain) {
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  EXPECT_THAT(network.status(kSecond).detail, HasSubstr("a disk at its other address"));
+  stand_by();
+  ASSERT_FALSE(is_handed_over());
+  network.stop(kSecond);
+  ASSERT_TRUE(is_handed_over());
+  EXPECT_TRUE(all_read({"one", "two", "stranded"}));
+}
+
+TEST_F(AnUnheardSite, HoldsItUpThoughTheLeaverRestartsUntilTheGovernorsGiveItUp) {
+  network.stop(kSecond);
+  fail_over();
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  change_member([](ledger::Member& member) { member.other_addresses.clear(); });
+  EXPECT_TRUE(is_handed_over());
+}
+
+TEST_F(AnUnheardSite, HoldsItUpIfItsReleaseCannotSayWhatItHas) {
+  is_standby_old = true;
+  stand_by();
+  leave();
+  EXPECT_FALSE(is_handed_over());
+}
+
+TEST_F(StrandedBatch, IsNotForgottenIfTheNodeThatStopsForItComesBackInstead) {
+  network.stop(kSecond);
+  network.kill(kFirst);
+  fail_over();
+  leave();
+  EXPECT_FALSE(is_handed_over());
+}
+
+TEST_F(StrandedBatch, LeavesTheOtherSiteInDoubtAfterAFailbackByACrash) {
+  network.kill(kSecond);
+  ASSERT_TRUE(all_read({"one", "two", "stranded"}));
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  start_second();
+  EXPECT_TRUE(is_handed_over());
+}
+
+TEST_F(SecondNode, ThatHasNeverServedHoldsUpNoPlannedRemoval) {
+  network.stop(kFirst);
+  network.start(kFirst);
+  ASSERT_TRUE(network.run_until_serving(kFirst));
+  ledger::Roster next = *network.roster;
+  next.members[0].leaving = true;
+  ASSERT_EQ(network[1].set_roster(network.enact(next), network.now), absl::OkStatus());
+  EXPECT_TRUE(network.run_until([&] { return network.status(1).streams.at(0).handed_over; }));
+}
 
 TEST_F(StrandedBatch, IsStillNamedAfterAFailbackThatWasCutShort) {
   network.stop(kSecond);
@@ -373,7 +518,7 @@ TEST_F(StrandedBatch, IsStillNamedAfterAFailbackThatWasCutShort) {
   fail_over();
   stand_by();
   EXPECT_THAT(network.status(kFirst).detail, HasSubstr("1 files in orphans/"));
-  EXPECT_EQ(network[kFirst].posture(), Posture::kStandingByWithBatches);
+  EXPECT_EQ(network[kFirst].candidacy().posture, Posture::kStandingByWithBatches);
 }
 
 TEST_F(StrandedBatch, HoldsUpAPlannedRemovalUntilTheFailback) {
@@ -396,8 +541,10 @@ TEST_F(StrandedBatch, HoldsItUpThoughItsNodeIsDownUntilTheGovernorsGiveUpThatSit
 TEST_F(StrandedBatch, HoldsItUpThoughItsNodeHasYetToSayWhatItHas) {
   network.kill(kFirst);
   for (const std::size_t peer : {1, 2, 3}) {
-    network[peer].on_turned_away(member_at(0), Posture::kStandingBy, network.now);
-    network[peer].on_turned_away(member_at(0), Posture::kStarting, network.now);
+    network[peer].on_turned_away(member_at(0), {Posture::kStandingBy, true, ledger::kFeatureLevel},
+                                 network.now);
+    network[peer].on_turned_away(member_at(0), {Posture::kStarting, true, ledger::kFeatureLevel},
+                                 network.now);
   }
   leave();
   EXPECT_FALSE(is_handed_over());
@@ -706,7 +853,7 @@ using KnownIssueOfALostSite = SecondNode;
 
 TEST_F(KnownIssueOfALostSite, ThatHadHalfOfTheFirstNodesIsMadeUpForByTheirSeconds) {
   network.passes = [&](std::size_t from, std::size_t to, ByteView) {
-    network[from].on_verdict(member_at(to), {.posture = network[to].posture()}, network.now);
+    network[from].on_verdict(member_at(to), {.posture = network[to].candidacy().posture}, network.now);
     return !stands_by(network.state(from)) && !stands_by(network.state(to));
   };
   network.isolate({0, 1});
@@ -720,7 +867,7 @@ TEST_F(KnownIssueOfALostSite, ThatHadHalfOfTheFirstNodesIsMadeUpForByTheirSecond
 
 TEST_F(SecondNode, OnACopyLooksLikeARebootSoAQuorumOfThoseWaitsForItsOperators) {
   network.passes = [&](std::size_t from, std::size_t to, ByteView) {
-    network[from].on_verdict(member_at(to), {.posture = network[to].posture()}, network.now);
+    network[from].on_verdict(member_at(to), {.posture = network[to].candidacy().posture}, network.now);
     return !stands_by(network.state(from)) && !stands_by(network.state(to));
   };
   for (const std::size_t node : {0, 1, 2}) {

@@ -104,13 +104,13 @@ Bytes Notes::write(MemberId peer) {
   custody::Note note = note_for(peer);
   // No reason to write before the next heartbeat.
   note.underway = !parts_.syncer.is_waiting(peer) && parts_.replicator.is_underway(peer, polled_at_);
-  note.has_orphans = parts_.orphan_holder.may_hold_any_of(peer) ||
-                     service_.failover().has_stranded_batches(peer, polled_at_);
+  note.has_orphans = parts_.orphan_holder.may_hold_any_of(peer);
   note.allowance = parts_.allowances.given_to(peer);
   note.awaits_floor = parts_.floor_taker.awaits_proof();
   note.passed = parts_.absences.passed_in(peer);
   note.restarts = service_.failover().restarts();
-  note.has_standby = service_.failover().has_standby(peer, polled_at_);
+  note.stops_clear = service_.failover().stops_clear();
+  parts_.standbys.fill_in(note, peer);
   return encode(note);
 }
 

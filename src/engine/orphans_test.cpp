@@ -491,6 +491,29 @@ TEST_F(OrphansAndALeaver, WhoseOwnAreSetAsideHoldItUpUntilTheirFileIsDeleted) {
   EXPECT_TRUE(run_until_handed_over(0));
 }
 
+TEST_F(OrphansAndALeaver, WhoseHolderIsAwayThroughoutHoldItUpUntilThatReturns) {
+  start();
+  orphan({"a"});
+  network.stop(0);
+  network.start(0);
+  let_leave(0);
+  ASSERT_FALSE(run_until_handed_over(0));
+  EXPECT_THAT(network.status(0).detail, HasSubstr("have them suspended: m1"));
+  network.start(1);
+  ASSERT_TRUE(run_until_handed_over(0));
+  EXPECT_EQ(network.read_committed(2, 0), (Payloads{"first", "a"}));
+}
+
+TEST_F(OrphansAndALeaver, WhoseHolderIsSuspendedDoNotHoldItUp) {
+  start();
+  orphan({"a"});
+  ledger::Roster next = *network.roster;
+  next.members[1].suspended = true;
+  network.roster = network.enact(next);
+  let_leave(0);
+  EXPECT_TRUE(run_until_handed_over(0));
+}
+
 TEST_F(OrphansAndALeaver, WhoseOwnTheyAreAreSavedBeforeItGoes) {
   start();
   orphan({std::string(700'000, 'a'), std::string(700'000, 'b')});

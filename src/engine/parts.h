@@ -66,7 +66,8 @@ struct Parts {
   custody::Disks disks{context, outbox};
   custody::LastNotes last_notes;
   custody::Downloads downloads{context, outbox, random};
-  custody::Rosters rosters{context, outbox, random, downloads, events.on_roster};
+  custody::Standbys standbys{context, last_notes};
+  custody::Rosters rosters{context, outbox, random, downloads, standbys, events.on_roster};
   custody::RosterAgreement agreement{context};
 
   custody::RetryState retries{0};
@@ -213,7 +214,8 @@ struct Parts {
                            floors,    fork_detector,
                            sweeper,   retries,
                            shortcut,  std::bind_front(&Parts::on_settling, this)};
-  custody::Handover handover{context, outbox, keeper, last_notes, spread, commits, orphan_holder};
+  custody::Handover handover{context, outbox, keeper,  last_notes,   standbys,
+                             ages,    spread, commits, orphan_holder};
   custody::Shortfalls shortfalls{context, outbox, replicator, copies, feed};
   custody::Beginning beginning{context, rosters, floors, lists};
   custody::Standstill standstill{context, outbox, rosters, cuts};

@@ -91,9 +91,10 @@ class TwoSites : public testing::TestWithParam<std::size_t> {
     };
     if (must_wait(to, from)) return;
     const bool is_refused = must_wait(from, to);
-    network[from].on_verdict(member_at(to % size),
-                             {is_refused ? std::optional{"other:7400"} : std::nullopt, network[to].posture()},
-                             network.now);
+    network[from].on_verdict(
+        member_at(to % size),
+        {is_refused ? std::optional{"other:7400"} : std::nullopt, network[to].candidacy().posture},
+        network.now);
     if (is_refused || stands_by(network.state(from)) || stands_by(network.state(to))) return;
     Incumbent& incumbent = incumbents[{to, from % size}];
     incumbent.appoint(HostId{from});

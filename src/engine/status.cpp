@@ -54,7 +54,8 @@ custody::StreamStatus stream_status(const Parts& parts, const Service& service, 
               : parts.handover.holds_all_of(origin) && !parts.feed.awaits_commit(origin, offered - 1),
       .invalid = stream.is_invalid(),
       .incomplete = is_told(custody::StreamFault::Kind::kIncomplete),
-      .stalled = is_told(custody::StreamFault::Kind::kStalled)};
+      .stalled = is_told(custody::StreamFault::Kind::kStalled),
+      .standby_level = parts.standbys.level_of(origin).value_or(0)};
   if (const auto found = parts.pins.pinned_by().find(origin); found != parts.pins.pinned_by().end()) {
     constexpr std::size_t kNamesMax = 4;
     std::copy_n(found->second.begin(), std::min(found->second.size(), kNamesMax),
@@ -111,6 +112,17 @@ std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now)
     if (!parts.context.roster->find(parts.context.self)->other_addresses.empty())
       text +=
           "; they also wait while the status of this member's other node names batches, so fail back to it";
+  }
+  if (const std::vector<MemberId> absent = parts.handover.absent_holders(now); !absent.empty()) {
+    text +=
+        "; it has lately gone on from another disk, whose last batches these members may hold, so bring "
+        "them back or have them suspended: " +
+        parts.context.names_of(absent);
+  }
+  if (parts.handover.awaits_other_site()) {
+    text +=
+        "; a disk at its other address may hold saved batches, so run that node on this release as the "
+        "standby, or have the governors drop that address with `tallyrun roster set`";
   }
   if (const std::size_t files = parts.orphan_holder.set_aside().own; files > 0) {
     text += fmt::format(

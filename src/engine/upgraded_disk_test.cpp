@@ -52,7 +52,7 @@ class UpgradedDisks : public testing::Test {
   // As the transport does.
   bool carry(std::size_t from, std::size_t to, ByteView) {
     if (!network.node(from).engine || !network.node(to).engine) return false;
-    network[from].on_verdict(member_at(to), {.posture = network[to].posture()}, network.now);
+    network[from].on_verdict(member_at(to), {.posture = network[to].candidacy().posture}, network.now);
     return !stands_by(network.state(from)) && !stands_by(network.state(to));
   }
   // As docs/upgrades.md has it.
@@ -106,7 +106,8 @@ TEST_F(UpgradedDisks, AreSparesIfAVoterRemembersAStartSince) {
   for (const std::size_t member : kAll) network.start(member);
   EXPECT_FALSE(network.run_until([&] {
     return std::ranges::any_of(kAll, [&](std::size_t it) {
-      return network[it].posture() != Posture::kStarting && !is_standing_by(network[it].posture());
+      return network[it].candidacy().posture != Posture::kStarting &&
+             !is_standing_by(network[it].candidacy().posture);
     });
   }));
   EXPECT_EQ(network.state(0), custody::State::kStandby);

@@ -185,7 +185,7 @@ TEST_F(Listener, ParsesNoHelloThatNamesHundredsOfAuthorities) {
 // The listener is the member's node at its first address.
 class Standby : public Listener {
  protected:
-  Standby() { listener->set_posture(Posture::kStandingBy); }
+  Standby() { listener->set_candidacy({Posture::kStandingBy}); }
 
   std::unique_ptr<Transport> start(const Shared& roster, MemberId member, std::string_view key) const {
     const Transport::Settings its{.self = member, .listen = elsewhere, .complain = settings.complain};

@@ -11,9 +11,9 @@ namespace tallyrun::net {
 struct Introduction {
   HostId host{};
   std::uint16_t port = 0;  // on which it listens
-  Posture posture{};
+  Candidacy candidacy;
 
-  bool stands_by() const { return is_standing_by(posture); }
+  bool stands_by() const { return is_standing_by(candidacy.posture); }
   bool operator==(const Introduction&) const = default;
 };
 

@@ -6,8 +6,10 @@ namespace tallyrun::net {
 namespace {
 
 TEST(AStandbysGreeting, TellsOfItsBatchesOnlyWhereEarlierReleasesDoNotLook) {
-  const Greeting plain{.node = {.posture = Posture::kStandingBy}};
-  const Greeting with_batches{.node = {.posture = Posture::kStandingByWithBatches}};
+  const Greeting plain{.node = {.candidacy = {Posture::kStandingBy}}};
+  const Greeting with_batches{.node = {.candidacy = {Posture::kStandingByWithBatches, false, 5}}};
+  const Greeting starting{.node = {.candidacy = {Posture::kStarting, true, 5}}};
+  EXPECT_EQ(parse_greeting(encode(starting)), starting);
   EXPECT_EQ(parse_greeting(encode(plain)), plain);
   EXPECT_EQ(parse_greeting(encode(with_batches)), with_batches);
 

@@ -114,7 +114,7 @@ void Handshake::accept_keys() {
     observer_.on_outdated(session->peer, session->endpoint);
   }
   if (reply.rival && greeting.key_number != kProbeKeyNumber)
-    observer_.on_turned_away(session->peer, greeting.node.posture);
+    observer_.on_turned_away(session->peer, greeting.node.candidacy);
   say(encode(reply), [this] { end(absl::OkStatus()); });
 }
 

@@ -31,7 +31,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
     // What the listener has said.
     std::function<void(MemberId, const Greeting&)> on_verdict = [](auto...) {};
     // For a listener: another node of that member wants the incumbent's place.
-    std::function<void(MemberId, Posture)> on_turned_away = [](auto...) {};
+    std::function<void(MemberId, Candidacy)> on_turned_away = [](auto...) {};
     std::function<void(MemberId)> on_key_refused = [](auto...) {};
     // Always, once, and last. UNAUTHENTICATED: the two rosters differ about a key. ABORTED: this node stands
     // by, or is turned away.

@@ -377,7 +377,7 @@ std::optional<Rival> KeyExchange::rival_of(const Session& session) {
 }
 
 void KeyExchange::on_verdict(MemberId peer, const Greeting& reply) {
-  Verdict verdict{.posture = reply.node.posture};
+  Verdict verdict{.posture = reply.node.candidacy.posture};
   if (reply.rival) {
     keyring_.postpone(peer, reply.rival->wait, now());
     verdict.rival = to_string(reply.rival->endpoint);
@@ -387,15 +387,15 @@ void KeyExchange::on_verdict(MemberId peer, const Greeting& reply) {
 
 Handshake::Observer KeyExchange::observer(std::shared_ptr<const TlsContext> context, OnEnded on_ended) {
   return {
-      .self = {introduction_.host, introduction_.port, keyring_.posture()},
+      .self = {introduction_.host, introduction_.port, keyring_.candidacy()},
       .on_keys = [this, context = std::move(context)](const auto& session) { on_keys(session, *context); },
       .on_confirmed = std::bind_front(&KeyExchange::on_confirmed, this),
       .on_void = std::bind_front(&Keyring::remove, &keyring_),
       .find_rival = std::bind_front(&KeyExchange::rival_of, this),
       .on_verdict = std::bind_front(&KeyExchange::on_verdict, this),
       .on_turned_away =
-          [this](MemberId peer, Posture posture) {
-            if (on_turned_away_) on_turned_away_(peer, posture);
+          [this](MemberId peer, Candidacy candidacy) {
+            if (on_turned_away_) on_turned_away_(peer, candidacy);
           },
       .on_key_refused =
           [this](MemberId peer) {

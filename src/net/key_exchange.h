@@ -26,7 +26,7 @@ class KeyExchange {
   using HeldKeys = std::function<std::vector<ledger::SigningKey>()>;
   using OnBriefed = std::function<void(std::shared_ptr<const ledger::Roster> newer)>;
   using OnVerdict = std::function<void(MemberId peer, Verdict)>;
-  using OnTurnedAway = std::function<void(MemberId peer, Posture)>;
+  using OnTurnedAway = std::function<void(MemberId peer, Candidacy)>;
 
   KeyExchange(MemberId self, Keyring& keyring, Paths& paths, Counters& counters, Complain complain,
               HeldKeys held_keys, OnBriefed on_briefed, OnVerdict on_verdict, OnTurnedAway on_turned_away,

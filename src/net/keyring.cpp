@@ -72,9 +72,10 @@ void Keyring::open_place(MemberId peer, Instant now) {
   entry(peer).incumbent.on_outdated(now);
 }
 
-void Keyring::set_posture(Posture posture) {
+void Keyring::set_candidacy(Candidacy candidacy) {
   const std::lock_guard lock{mutex_};
-  if (is_standing_by(std::exchange(posture_, posture)) == is_standing_by(posture)) return;
+  if (is_standing_by(std::exchange(candidacy_, candidacy).posture) == is_standing_by(candidacy.posture))
+    return;
   for (Peer& peer : peers_) {
     peer.sessions.clear();
     peer.dial_not_before = kLongAgo;
@@ -82,9 +83,9 @@ void Keyring::set_posture(Posture posture) {
   }
 }
 
-Posture Keyring::posture() {
+Candidacy Keyring::candidacy() {
   const std::lock_guard lock{mutex_};
-  return posture_;
+  return candidacy_;
 }
 
 std::shared_ptr<Session> Keyring::for_sealing(MemberId id, Instant now) {
@@ -146,7 +147,8 @@ std::uint8_t Keyring::unused_key_number(MemberId peer) {
 void Keyring::add(std::shared_ptr<Session> session, Instant now) {
   const std::lock_guard lock{mutex_};
   Peer* const peer = find(session->peer);
-  if (peer == nullptr || (is_standing_by(posture_) && session->key_number != kProbeKeyNumber)) return;
+  if (peer == nullptr || (is_standing_by(candidacy_.posture) && session->key_number != kProbeKeyNumber))
+    return;
   std::vector<Held>& sessions = peer->sessions;
   std::erase_if(sessions, [&](const Held& held) { return held.session->key_number == session->key_number; });
   if (sessions.size() == kSessionsMax) {

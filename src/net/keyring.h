@@ -53,8 +53,8 @@ class Keyring {
   // That incumbent's release cannot follow the roster.
   void open_place(MemberId peer, Instant now);
   // A node that stands by has no sessions. So it dials whenever it has something to send.
-  void set_posture(Posture posture);
-  Posture posture();
+  void set_candidacy(Candidacy candidacy);
+  Candidacy candidacy();
 
   // Null if there is no session yet; one has been asked for then. It reads the session's count, so only the
   // thread that runs the protocol may call it.
@@ -120,7 +120,7 @@ class Keyring {
   std::vector<Peer> peers_;
   Instant doubts_paid_until_ = kLongAgo;
   Duration lease_{};
-  Posture posture_{};
+  Candidacy candidacy_;
 };
 
 }  // namespace tallyrun::net

@@ -96,7 +96,7 @@ struct Transport::Parts {
   Traffic traffic;
   double dial_share = 1;
   Duration lease{};  // these two are as the keyring was told, whose lock is not taken in every turn
-  Posture posture{};
+  Candidacy candidacy;
   Counters counters;
   SocketGroup sockets;
   Keyring keyring;
@@ -161,8 +161,8 @@ void Transport::reserve_place(MemberId peer, Instant now) { parts_->keyring.rese
 
 void Transport::open_place(MemberId peer, Instant now) { parts_->keyring.open_place(peer, now); }
 
-void Transport::set_posture(Posture posture) {
-  if (std::exchange(parts_->posture, posture) != posture) parts_->keyring.set_posture(posture);
+void Transport::set_candidacy(Candidacy candidacy) {
+  if (std::exchange(parts_->candidacy, candidacy) != candidacy) parts_->keyring.set_candidacy(candidacy);
 }
 
 void Transport::send(std::span<const Train> trains, Instant now) {

@@ -33,7 +33,7 @@ class Transport {
     // And this after each dial that a peer has answered.
     std::function<void(MemberId peer, Verdict)> on_verdict;
     // And this when it has made a peer's second node wait.
-    std::function<void(MemberId peer, Posture)> on_turned_away;
+    std::function<void(MemberId peer, Candidacy)> on_turned_away;
     Names::Resolve resolver = resolve;  // of the peers' names
   };
 
@@ -63,7 +63,7 @@ class Transport {
   // That peer's node runs a release that cannot follow the roster, so for a lease another need not wait.
   void open_place(MemberId peer, Instant now);
   // While it stands by, nothing is sent or received. A train only causes a dial, for the peer's verdict.
-  void set_posture(Posture posture);
+  void set_candidacy(Candidacy candidacy);
 
   // A train to a peer without keys or a route is dropped, and those are sought. It also sends the challenges
   // that are due, so call it a few times a second at least.

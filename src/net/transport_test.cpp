@@ -66,7 +66,7 @@ class TransportTest : public testing::TestWithParam<std::size_t> {
                if (verdict.refuses_key) return complain("", "key refused");
                complain("", verdict.rival ? "turned away for " + *verdict.rival : "welcome");
              },
-         .on_turned_away = [complain](MemberId, Posture) { complain("", "a standby waits"); },
+         .on_turned_away = [complain](MemberId, Candidacy) { complain("", "a standby waits"); },
          .resolver = resolver_},
         roster(), keys_[member]);
   }
@@ -393,7 +393,7 @@ TEST_P(TransportTest, TellsItsNodeThatAPeerRefusesItsKey) {
 TEST_P(TransportTest, DialsPastANodeThatStandsBy) {
   roster_.members[0].other_addresses = {to_string(endpoint(3))};
   start(0), start(1);
-  nodes_[0]->set_posture(Posture::kStandingBy);
+  nodes_[0]->set_candidacy({Posture::kStandingBy});
   EXPECT_TRUE(complains_of(0, 1, "welcome"));
   const std::unique_ptr<Transport> standby = std::move(nodes_[0]);
   listen_[0] = to_string(endpoint(3));

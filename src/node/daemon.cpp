@@ -147,9 +147,9 @@ absl::Status Daemon::open_transport() {
              });
            },
        .on_turned_away =
-           [this](MemberId peer, Posture posture) {
+           [this](MemberId peer, Candidacy candidacy) {
              mailbox_.post(
-                 [this, peer, posture](Instant now) { engine_->on_turned_away(peer, posture, now); });
+                 [this, peer, candidacy](Instant now) { engine_->on_turned_away(peer, candidacy, now); });
            }},
       roster, *key);
   TALLYRUN_TRY(transport);
@@ -247,7 +247,7 @@ void Daemon::after_poll(const engine::Output& output, Instant now) {
   for (const custody::Notice& notice : output.notices) log_.tell(notice, now);
   if (output.roster) follow_roster(now);
   transport_->set_lease(engine_->lease());
-  transport_->set_posture(engine_->posture());
+  transport_->set_candidacy(engine_->candidacy());
   for (const MemberId peer : output.restarting) transport_->reserve_place(peer, now);
   for (const MemberId peer : output.outdated) transport_->open_place(peer, now);
   follow_traffic(now);

@@ -5,9 +5,6 @@
 namespace tallyrun::quorum {
 namespace {
 
-// The epochs of a member with several addresses come in eras of so many, each of which belongs to one disk.
-constexpr Epoch kEra = Epoch{1} << 20;
-
 // The promises to a retired key lapse, so a member that has lost its disk may never learn of those epochs.
 Epoch spent_by_retired_keys(const ledger::Roster& roster, MemberId member) {
   Epoch spent = 0;
@@ -173,10 +170,10 @@ Rank CatchUp::log_to_keep() const {
 Epoch CatchUp::claim_epoch() {
   const Epoch next = std::max(spent_, voting_.promises().of(self_).epoch) + 1;
   if (!has_other_address(self_) || next == kFirstEpoch || best_standing() == Standing::kCurrent) return next;
-  if (best_standing() == Standing::kIntact && next / kEra == prepare_.epoch / kEra) return next;
+  if (best_standing() == Standing::kIntact && era_of(next) == era_of(prepare_.epoch)) return next;
   trusts_disk_ = false;
   lower_standings(Standing::kUnproven);
-  return (next / kEra + 1) * kEra;
+  return (era_of(next) + 1) * kEra;
 }
 
 void CatchUp::prepare(const Rank& kept) {

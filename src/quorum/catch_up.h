@@ -14,6 +14,10 @@
 
 namespace tallyrun::quorum {
 
+// The epochs of a member with several addresses come in eras of so many, each of which belongs to one disk.
+inline constexpr Epoch kEra = Epoch{1} << 20;
+inline std::uint64_t era_of(Epoch epoch) { return epoch / kEra; }
+
 class CatchUp {
  public:
   struct Host {

@@ -63,6 +63,7 @@ struct StreamStatus {
   bool not_storing = false;  // this member lacks some of the stream of this node, and has ceased to store it
   // What this member lacks, and what its named consumers have not passed, of the stream of this node.
   std::uint64_t own_bytes_unheld = 0, own_bytes_unconsumed = 0;
+  std::uint32_t standby_level = 0;  // the highest feature level that its standby may have; zero without one
 };
 
 struct Consumer {

@@ -115,13 +115,13 @@ std::optional<store::Room> Disks::room_of_replicas() const {
   return room;
 }
 
-// It stays the same while the stores grow, also if they share a disk.
-std::uint64_t Disks::space() const {
-  return origin_.usage.free_bytes + origin_.usage.used_bytes + replicas_.usage.used_bytes;
-}
+// It stays the same while the stores grow or are trimmed, since it is measured at one instant and counts the
+// replicas only if they share the disk.
+std::uint64_t Disks::space() const { return origin_.usage.room.free_bytes + origin_.usage.room.used_bytes; }
 
 bool Disks::is_crowded_out() const {
-  return space_most_ - space() > (space_most_ - replicas_.usage.used_bytes) / 8;
+  const std::uint64_t taken = space_most_ - space();
+  return taken > (taken + origin_.usage.free_bytes + origin_.usage.used_bytes) / 8;
 }
 
 void Disks::report(Status& status) const {

@@ -1,5 +1,7 @@
 #include "custody/leaving/handover.h"
 
+#include "quorum/catch_up.h"
+
 namespace tallyrun::custody {
 
 // Anew for every roster, since one that this node has skipped may have let it stay.
@@ -80,10 +82,33 @@ bool Handover::may_hold_orphans_of(MemberId origin) const {
                                      : extent.end.offset > settled.offset;
 }
 
+bool Handover::has_told_of_orphans(MemberId peer) const {
+  return notes_.of(peer).has_orphans || spread_.is_astray(peer);
+}
+
 // A member could say so for ever, and is then suspended.
 bool Handover::may_get_orphans_from(MemberId peer, Instant now) const {
   return peer != context_.self && context_.carrier.is_live(peer, now) &&
-         !context_.roster->find(peer)->suspended && (notes_.of(peer).has_orphans || spread_.is_astray(peer));
+         !context_.roster->find(peer)->suspended && has_told_of_orphans(peer);
+}
+
+// Only a recovery leaves its orphans with others alone, and after the retention they would be set aside.
+std::vector<MemberId> Handover::absent_holders(Instant now) const {
+  if (ages_.has_first_disk() || !ages_.has_short_memory()) return {};
+  std::vector<MemberId> peers = context_.awaited;
+  std::erase_if(peers, [&](MemberId peer) {
+    const bool was_heard = notes_.of(peer).echo.epoch == keeper_.latest().own.epoch;
+    return was_heard && (context_.carrier.is_live(peer, now) || !has_told_of_orphans(peer));
+  });
+  return peers;
+}
+
+// Every other disk begins an era. So does a reboot, which no node can tell from a copy of its disk.
+bool Handover::awaits_other_site() const {
+  const ledger::Member* self = context_.roster->find(context_.self);
+  const ledger::Incarnation epoch = keeper_.latest().own.epoch;
+  return self != nullptr && !self->other_addresses.empty() && quorum::era_of(epoch) > 0 &&
+         !standbys_.is_own_clear(epoch);
 }
 
 std::vector<MemberId> Handover::unsettled(Instant now) const {
@@ -95,7 +120,8 @@ std::vector<MemberId> Handover::unsettled(Instant now) const {
 }
 
 bool Handover::is_done(ledger::Sequence next, Instant now) const {
-  return !context_.stayers.empty() && unsettled(now).empty() &&
+  return !context_.stayers.empty() && unsettled(now).empty() && absent_holders(now).empty() &&
+         !awaits_other_site() &&
          context_.stayers.size() - lacking(next).size() >= context_.majority_stayers();
 }
 

@@ -6,11 +6,16 @@
 // What is not committed may yet become an orphan. So the leaver also stays until all that it held is
 // committed or handed back, and until it has saved again its own orphans, of every member in touch. Those of
 // its own batches that it has set aside hold it up until the operator has dealt with their files.
+//
+// Silence does not show that a disk has none of its batches. So it also waits for every disk that may have
+// some, unless the governors give that up.
 #pragma once
 
 #include "custody/committing/commits.h"
 #include "custody/keeping/keeper.h"
 #include "custody/orphans/holder.h"
+#include "custody/talking/standbys.h"
+#include "custody/trimming/ages.h"
 #include "custody/trimming/spread.h"
 
 namespace tallyrun::custody {
@@ -18,11 +23,14 @@ namespace tallyrun::custody {
 class Handover {
  public:
   Handover(const Context& context, Outbox& outbox, const Keeper& keeper, const LastNotes& notes,
-           const Spread& spread, const Commits& commits, const OrphanHolder& orphans)
+           const Standbys& standbys, const Ages& ages, const Spread& spread, const Commits& commits,
+           const OrphanHolder& orphans)
       : context_{context},
         outbox_{outbox},
         keeper_{keeper},
         notes_{notes},
+        standbys_{standbys},
+        ages_{ages},
         spread_{spread},
         commits_{commits},
         orphans_{orphans} {}
@@ -39,6 +47,10 @@ class Handover {
   std::vector<MemberId> lacking(ledger::Sequence next) const;
   // The origins whose orphans it may hold, itself among them, and the peers that may hold its own.
   std::vector<MemberId> unsettled(Instant now) const;
+  // The peers out of touch that may hold its orphans.
+  std::vector<MemberId> absent_holders(Instant now) const;
+  // A node at its other address may have saved, and has not said that the stream lacks nothing of that.
+  bool awaits_other_site() const;
   // Whether that peer has called its stream final, and this node has synced all of it.
   bool holds_all_of(MemberId peer) const;
   // If this node has been removed, and its stream is closed: the batches that it saved beyond the end.
@@ -49,12 +61,15 @@ class Handover {
   Offset held(MemberId origin) const;
   bool is_stopped(MemberId origin) const;
   bool may_hold_orphans_of(MemberId origin) const;
+  bool has_told_of_orphans(MemberId peer) const;
   bool may_get_orphans_from(MemberId peer, Instant now) const;
 
   const Context& context_;
   Outbox& outbox_;
   const Keeper& keeper_;
   const LastNotes& notes_;
+  const Standbys& standbys_;
+  const Ages& ages_;
   const Spread& spread_;
   const Commits& commits_;
   const OrphanHolder& orphans_;

@@ -10,7 +10,7 @@
 namespace tallyrun::custody {
 namespace {
 
-enum Flag : std::uint16_t {
+enum Flag : std::uint32_t {
   kHurry = 1,
   kSettled = 2,
   kFinal = 4,
@@ -22,13 +22,16 @@ enum Flag : std::uint16_t {
   kExtensions = 512,
   kRestarts = 4096,
   kStandby = 8192,
-  kAwaitsFloor = 16384
+  kAwaitsFloor = 16384,
+  kStandbyClear = 32768,
+  kStopsClear = 65536
 };
 
-enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2, kAllowance = 3, kPassed = 4 };
+enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2, kAllowance = 3, kPassed = 4, kStandbyLevel = 5 };
 
 bool has_extensions(const Note& note) {
-  return note.time_ms > 0 || note.echoed_time_ms > 0 || note.allowance || !note.passed.empty();
+  return note.time_ms > 0 || note.echoed_time_ms > 0 || note.allowance || !note.passed.empty() ||
+         note.standby_level > 0;
 }
 
 std::uint64_t flags_of(const Note& note) {
@@ -37,7 +40,8 @@ std::uint64_t flags_of(const Note& note) {
          flag(note.saved.has_value(), kSaved) | flag(note.wants_saved, kWantsSaved) |
          flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans) |
          flag(has_extensions(note), kExtensions) | flag(note.restarts, kRestarts) |
-         flag(note.has_standby, kStandby) | flag(note.awaits_floor, kAwaitsFloor);
+         flag(note.has_standby, kStandby) | flag(note.awaits_floor, kAwaitsFloor) |
+         flag(note.is_standby_clear, kStandbyClear) | flag(note.stops_clear, kStopsClear);
 }
 
 }  // namespace
@@ -65,6 +69,7 @@ Bytes encode(const Note& note) {
       for (const MemberId member : note.passed) out.varint(index_of(member));
     });
   }
+  extend(kStandbyLevel, note.standby_level);
   if (has_extensions(note)) end_extensions(writer);
   return bytes;
 }
@@ -88,6 +93,8 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.restarts = has(kRestarts);
   note.has_standby = has(kStandby);
   note.awaits_floor = has(kAwaitsFloor);
+  note.is_standby_clear = has(kStandbyClear);
+  note.stops_clear = has(kStopsClear);
   note.floor_held = reader.varint();
   note.watermarks_held = reader.varint();
   note.is_witness = has(kWitness);
@@ -98,6 +105,7 @@ std::optional<Note> parse_note(ByteView bytes) {
       if (tag == kTime) note.time_ms = value.varint(INT64_MAX);
       if (tag == kEchoedTime) note.echoed_time_ms = value.varint(INT64_MAX);
       if (tag == kAllowance) note.allowance = value.varint();
+      if (tag == kStandbyLevel) note.standby_level = static_cast<std::uint32_t>(value.varint(UINT32_MAX));
       for (auto left = tag == kPassed ? value.varint(kPassedNamedMax) : 0; left > 0 && value.ok(); --left)
         note.passed.push_back(member_at(value.varint(UINT16_MAX)));
     });

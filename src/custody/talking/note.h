@@ -49,15 +49,23 @@ struct Note {
   // The height of the governors' floor, if that is more than the recipient has named.
   std::uint64_t floor_held = 0;
   std::uint64_t watermarks_held = 0;  // the counter of its list that the sender holds, in the echoed epoch
-  bool has_standby = false;           // another of its nodes has lately asked for its place
-  bool has_orphans = false;           // it may have blocks to hand back
-  std::optional<Offset> allowance;    // with the order on: how far a voter lets the stream grow by batches
+  bool has_standby = false;         // another of its nodes has lately asked for its place, and is fit for it
+  bool has_orphans = false;         // it may have blocks to hand back
+  std::optional<Offset> allowance;  // with the order on: how far a voter lets the stream grow by batches
 
   // The latest time of the sender's blocks, if all are trimmed or about to be.
   std::uint64_t time_ms = 0;
   std::uint64_t echoed_time_ms = 0;  // the highest that the recipient has told, until it has settled
   bool awaits_floor = false;     // a copy of the sender can go on only from a floor that it has yet to get
   std::vector<MemberId> passed;  // by a voter: the first few whose silence has outlasted the longest lag
+
+  // Of the recipient's other node.
+  std::uint32_t standby_level = 0;  // the highest feature level that it may have; zero unless it is waiting
+  bool is_standby_clear =
+      false;  // it has said that the stream lacks none of its batches, and not served since
+
+  bool stops_clear =
+      false;  // the sender is stopping for its standby, and the stream lacks none of its batches
 
   bool operator==(const Note&) const = default;
 };

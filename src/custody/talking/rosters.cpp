@@ -144,20 +144,26 @@ absl::Status Rosters::check_readiness(const ledger::Roster& roster) const {
   if (roster.commit || roster.parent.digest != digest_ ||
       roster.feature_level <= std::max(context_.roster->feature_level, kLevelOfAnyPeer))
     return absl::OkStatus();
-  std::vector<MemberId> older, unheard;
-  for (const MemberId peer : context_.peers) {
-    const ledger::Member* const member = roster.find(peer);
-    if (member == nullptr || member->suspended) continue;
-    const std::optional<Version> version = context_.carrier.version_of(peer);
-    if (!version) unheard.push_back(peer);
-    if (version && version->feature_level < roster.feature_level) older.push_back(peer);
+  std::vector<MemberId> older, with_older_standby, unheard;
+  for (const ledger::Member& member : roster.members) {
+    if (member.suspended) continue;
+    if (standbys_.level_of(member.id).value_or(roster.feature_level) < roster.feature_level)
+      with_older_standby.push_back(member.id);
+    if (!context_.is_peer(member.id)) continue;
+    const std::optional<Version> version = context_.carrier.version_of(member.id);
+    if (!version) unheard.push_back(member.id);
+    if (version && version->feature_level < roster.feature_level) older.push_back(member.id);
   }
-  if (older.empty() && unheard.empty()) return absl::OkStatus();
+  if (older.empty() && with_older_standby.empty() && unheard.empty()) return absl::OkStatus();
+  const auto list = [&](std::string_view title, const std::vector<MemberId>& members) {
+    return members.empty() ? "" : fmt::format("{}: {}. ", title, context_.names_of(members));
+  };
   return absl::FailedPreconditionError(fmt::format(
-      "not all members are ready for feature level {}. {}{}Apply it again once they run this release, or "
+      "not all members are ready for feature level {}. {}{}{}Apply it again once they run this release, or "
       "replace it with a proposal that also suspends them",
-      roster.feature_level, older.empty() ? "" : "On an earlier release: " + context_.names_of(older) + ". ",
-      unheard.empty() ? "" : "Not heard since this node started: " + context_.names_of(unheard) + ". "));
+      roster.feature_level, list("On an earlier release", older),
+      list("With a standby on an earlier release", with_older_standby),
+      list("Not heard since this node started", unheard)));
 }
 
 void Rosters::put_in_force(Shared roster, Instant now) {

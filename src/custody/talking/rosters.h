@@ -7,6 +7,7 @@
 #include "custody/interface/outcome.h"
 #include "custody/talking/downloads.h"
 #include "custody/talking/rivalry.h"
+#include "custody/talking/standbys.h"
 #include "ledger/roster_log.h"
 
 namespace tallyrun::custody {
@@ -29,11 +30,13 @@ class Rosters {
   static Shared in_force(const Shared& configured, std::span<const Bytes> records);
   static Shared in_force(const Shared& configured, const store::Archive& archive);
 
-  Rosters(const Context& context, Outbox& outbox, Random& random, Downloads& downloads, OnChange on_change)
+  Rosters(const Context& context, Outbox& outbox, Random& random, Downloads& downloads,
+          const Standbys& standbys, OnChange on_change)
       : context_{context},
         outbox_{outbox},
         random_{random},
         downloads_{downloads},
+        standbys_{standbys},
         on_change_{std::move(on_change)} {}
 
   // At the start: logs what the file has changed, and stores that.
@@ -59,7 +62,8 @@ class Rosters {
   const ledger::LogPosition& stored_position() const { return stored_position_; }
   // The successor that this node has been given. Null if there is none.
   const ledger::Roster* proposal() const;
-  // FAILED_PRECONDITION: it raises the feature level, and a member that it does not suspend may lack that.
+  // FAILED_PRECONDITION: it raises the feature level, and a member that it does not suspend, or its standby,
+  // may lack that.
   absl::Status check_readiness(const ledger::Roster& roster) const;
   // The peers that follow a successor which needed no vote, since an earlier release put it in force.
   const std::set<MemberId>& ahead_unvoted() const { return ahead_unvoted_; }
@@ -105,6 +109,7 @@ class Rosters {
   Outbox& outbox_;
   Random& random_;
   Downloads& downloads_;
+  const Standbys& standbys_;
   OnChange on_change_;
   Shared proposed_;
   Rivalry rivalry_{context_};
