@@ -7,5 +7,4 @@ tallyrun_program(tallyrun cli)
 # A node allocates for every datagram, and frees on other threads: see journal/waking-up.md.
 if(NOT TALLYRUN_SANITIZE)
   target_link_libraries(tallyrun jemalloc)
-  target_link_options(tallyrun PRIVATE LINKER:-z,max-page-size=0x200000,-z,separate-code)
 endif()

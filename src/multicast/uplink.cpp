@@ -1,6 +1,5 @@
 #include "multicast/uplink.h"
 
-#include "base/probe.h"
 #include "multicast/repair/holders.h"
 
 namespace tallyrun::multicast {
@@ -16,38 +15,6 @@ void Uplink::count_time_lost(Instant now) {
   outbox_.counters.uplink_time_lost +=
       std::max<Duration>(context_.waking_time_since(idle_since, now) - context_.timing.uplink_credit(), 0s);
 }
-
-namespace {
-
-void count_frames(const Train& train, std::size_t overhead) {
-  constexpr int kOneIn = 13;
-  static int seen = 0;
-  if (++seen % kOneIn != 0) return;
-  const auto count = [](const std::string& name, double amount) { probe::count(name, amount * kOneIn); };
-  Bytes bytes(train.datagrams.size());
-  train.datagrams.write_to(bytes.data());
-  const std::string sort = bytes[0] == 14 || bytes[0] == 1 ? "round" : "first" + std::to_string(bytes[0]);
-  count("n.trains." + sort, 1);
-  count("n.datagrams", train.count());
-  count("b.seals." + sort, train.count() * overhead);
-  for (std::size_t at = 0; at < bytes.size(); at += train.datagram_bytes) {
-    for (Reader in{ByteView{bytes}.subspan(at, std::min(train.datagram_bytes, bytes.size() - at))}; in.left() > 0;) {
-      const std::size_t before = in.left();
-      const Frame frame = read_frame(in).value();
-      std::size_t size = before - in.left();
-      std::string name = std::array{"padding", "chunk_head", "sent", "receipt", "request", "lack", "probe", "control", "hq", "holdings", "have", "state"}[frame.index()];
-      if (const auto* chunk = std::get_if<Chunk>(&frame)) count("b.payload", chunk->bytes.size()), size -= chunk->bytes.size();
-      if (const auto* message = std::get_if<ControlMessage>(&frame)) {
-        name = std::array{"heartbeat", "message", "votes", "repair"}[static_cast<int>(message->kind)];
-        if (name == "message") name += std::to_string(Reader{message->body}.varint() >> 3);
-      }
-      count("b." + name, size);
-      count("n." + name, 1);
-    }
-  }
-}
-
-}  // namespace
 
 void Uplink::poll(Rate rate, Instant now) {
   const Duration credit = context_.timing.uplink_credit();
@@ -135,7 +102,6 @@ void Uplink::send(Train train, Instant now) {
   pacer_.charge(static_cast<double>(cost_of(train)), now);
   if (!context_.knows(train.to)) return;
   mtus_.on_sent(train, now);
-  if (probe::folder != nullptr) count_frames(train, context_.settings.datagram_overhead);
   outbox_.actions.trains.push_back(std::move(train));
 }
 

@@ -1,13 +1,10 @@
 #include "node/allocator.h"
 
-#include <link.h>
 #include <sys/mman.h>
 #include <sys/types.h>
 
 #include <cstdlib>
-#include <cstring>
 
-#include "base/probe.h"
 #include "node/in_parallel.h"
 
 // jemalloc's. Builds with a sanitizer, and the tests, go without it.
@@ -49,23 +46,6 @@ void give_back_freed_memory() {
 // What a node needs once in a heartbeat should not be given back and faulted in each time. But large runs of
 // free pages go at once, or the memory of a burst would be resident twice.
 void tune_allocator(const Budget& budget) {
-  if (probe::setting("X_TEXT", 0) > 0) {
-    dl_iterate_phdr([](dl_phdr_info* info, std::size_t, void*) {
-      for (int i = 0; i < info->dlpi_phnum; ++i) {
-        const auto& segment = info->dlpi_phdr[i];
-        if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
-        const std::size_t huge = 2 << 20, begin = (info->dlpi_addr + segment.p_vaddr) / huge * huge;
-        const std::size_t bytes = (info->dlpi_addr + segment.p_vaddr + segment.p_memsz + huge - 1) / huge * huge - begin;
-        void* copy = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-        madvise(copy, bytes, MADV_HUGEPAGE);
-        const std::size_t skip = info->dlpi_addr + segment.p_vaddr - begin;
-        std::memcpy(static_cast<char*>(copy) + skip, reinterpret_cast<void*>(begin + skip), segment.p_memsz);
-        mprotect(copy, bytes, PROT_READ | PROT_EXEC);
-        mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, begin);
-      }
-      return 1;
-    }, nullptr);
-  }
   ssize_t decay_ms = 30'000;
   std::size_t run_bytes = 4 << 20;
   if (mallctl != nullptr &&

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/probe.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -35,16 +33,6 @@ bool HostController::poll(bool shallow, Instant now) {
   constexpr Rate kRetriesMin{2};               // so that a host that is late for good still gets everything
   if (!lateness_.poll(now)) return false;
   leeway_ = leeway_for(shallow);
-  static const double kStretch = probe::setting("X_STRETCH", 0), kTurn = probe::setting("X_TURN", 0);
-  if (kStretch > 0) leeway_.stretch = kStretch;
-  if (kTurn > 0) leeway_.gather = leeway_.turn = from_seconds(kTurn / 1000);
-  probe::count("l.samples");
-  probe::count("l.worst", to_seconds(lateness_.worst()) * 1000);
-  probe::count("l.mean", to_seconds(lateness_.mean()) * 1000);
-  probe::count("l.hubs", to_seconds(context_.timing.lateness_of_hubs) * 1000);
-  probe::count("l.turn", to_seconds(leeway_.turn) * 1000);
-  probe::count("l.stretch", leeway_.stretch);
-  probe::count("l.sees_loss", context_.report.sees_loss);
   const Timing& timing = context_.timing;
   const double load =
       ratio(std::max(lateness_.worst(), timing.lateness_of_hubs), Timing::lateness_tolerated());
@@ -64,8 +52,6 @@ double HostController::stretch_for(Duration lateness, double most) {
 // journal/where-sixty-wait.md.
 Duration HostController::from_shortage(Duration worst) const {
   constexpr int kWorstPerMean = 10;
-  static const bool kByWorst = probe::setting("X_BY_WORST", 0) > 0;
-  if (kByWorst) return worst;
   return context_.report.is_hub() ? std::clamp(kWorstPerMean * lateness_.mean(), worst / 2, worst) : worst;
 }
 
