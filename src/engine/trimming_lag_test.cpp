@@ -67,6 +67,30 @@ TEST_F(TrimmingLag, AQuietStreamDoesNotTakeTheTurnsOfBusyOnes) {
   EXPECT_LT(ratio(lag_max, 1s), two_rounds_and(/*leases=*/1));
 }
 
+TEST_F(TrimmingLag, MembersTakeTurnsToFetchAVotersFloors) {
+  start(/*voters=*/4);
+  for (int second = 0; second < 10; ++second) save_for_a_second();
+  const Duration heartbeat = network[0].status(network.now).multicast.heartbeat_period;
+  std::deque<Instant> asked_lately;
+  std::set<std::size_t> askers;
+  std::size_t asked_at_once = 0;
+  network.passes = [&](std::size_t from, std::size_t to, ByteView datagram) {
+    if (to != 0) return true;
+    for (const custody::Message& message : messages_in(datagram)) {
+      const auto* request = std::get_if<custody::FragmentRequest>(&message);
+      if (request == nullptr || request->subject.kind != custody::Subject::Kind::kFloors) continue;
+      askers.insert(from);
+      asked_lately.push_back(network.now);
+      while (network.now - asked_lately.front() >= heartbeat) asked_lately.pop_front();
+      asked_at_once = std::max(asked_at_once, asked_lately.size());
+    }
+    return true;
+  };
+  for (int second = 0; second < 15; ++second) save_for_a_second();
+  EXPECT_EQ(askers.size(), kMembers - 1);
+  EXPECT_LE(asked_at_once, kMembers * 2 / 3);
+}
+
 TEST_F(TrimmingLag, StaysBoundedWhileMembersRestartInTurn) {
   start(/*voters=*/16);
   for (std::size_t member = 1; member < 16; ++member) {

@@ -28,6 +28,14 @@ bool supersedes(const ledger::FloorList& list, const ledger::FloorList& other, c
   });
 }
 
+// All members hear of a voter's floors within one heartbeat, and the list grows with them. Its copies would
+// overflow a narrow uplink, so they ask in groups. See journal/the-cost-of-0.7.0.md.
+Duration wait_for_turn(const Context& context, MemberId voter) {
+  constexpr std::size_t kMembersInGroup = 10, kGroupsMax = 6;
+  const std::size_t groups = std::clamp<std::size_t>(context.id_limit / kMembersInGroup, 1, kGroupsMax);
+  return context.periods.heartbeat * static_cast<int>((index_of(context.self) + index_of(voter)) % groups);
+}
+
 }  // namespace
 
 Lists::Lists(const Context& context, Outbox& outbox, Random& random, Downloads& downloads,
@@ -90,9 +98,12 @@ void Lists::on_note(MemberId peer, const Note& note, Instant now) {
       is_due(source.ask_watermarks_at))
     fetch({Kind::kWatermarks, peer}, peer, now);
   const Pulse named{note.pulse.epoch, note.floors};
-  if (note.floors > 0 && context_.is_voter(peer) && named != source.floors_held &&
-      is_due(source.ask_floors_at))
-    fetch({Kind::kFloors, peer}, peer, now);
+  const bool was_current = std::exchange(source.floors_named, named) == source.floors_held;
+  if (note.floors == 0 || !context_.is_voter(peer) || named == source.floors_held) return;
+  // A start may be waiting for the first.
+  if (was_current && named.epoch == source.floors_held.epoch)
+    source.ask_floors_at = std::max(source.ask_floors_at, now + wait_for_turn(context_, peer));
+  if (is_due(source.ask_floors_at)) fetch({Kind::kFloors, peer}, peer, now);
 }
 
 // Its signer's roster may have more members.

@@ -61,7 +61,8 @@ class Lists {
     std::optional<Serial> being_written;     // likewise
   };
   struct Source {
-    Pulse floors_held;  // the epoch and the counter of the last that has come
+    Pulse floors_held;   // the epoch and the counter of the last that has come
+    Pulse floors_named;  // and those in its last note
     Instant ask_watermarks_at = kLongAgo, ask_floors_at = kLongAgo;
   };
 
