@@ -23,6 +23,21 @@ TEST(ReplayWindow, CountsGapsAndTheDatagramsThatFillThem) {
   EXPECT_FALSE(window.admit(5));
 }
 
+TEST(ReplayWindow, RemembersUnbrokenRunsOfAnyLength) {
+  Window window;
+  std::uint32_t lost = 0;
+  for (const std::uint32_t length : {5, 100, 8000, 8191, 8192, 20'000, 5}) {
+    const std::uint32_t first = lost + 1;
+    for (lost = first; lost < first + length; ++lost) ASSERT_EQ(window.admit(lost), lost == first ? 1 : 0);
+    Window later = window;
+    for (std::uint32_t seen = first; seen < lost; ++seen) ASSERT_FALSE(later.admit(seen));
+    ASSERT_EQ(later.admit(lost + 1), 1);
+    for (std::uint32_t seen = first; seen < lost; ++seen) ASSERT_FALSE(later.admit(seen));
+    EXPECT_EQ(later.admit(lost), -1);
+    EXPECT_EQ(later.admit(first - 1).has_value(), length + 3 <= Window::kSize);
+  }
+}
+
 TEST(ReplayWindow, AgreesWithRememberingEveryCounter) {
   Random random{1};
   Window window;

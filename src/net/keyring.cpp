@@ -10,13 +10,15 @@ constexpr std::size_t kSessionsMax = 6;
 
 auto find_key(auto& sessions, std::uint8_t key_number) {
   return std::find_if(sessions.begin(), sessions.end(),
-                      [&](const auto& held) { return held.session->key_number == key_number; });
+                      [&](const auto& held) { return held.key_number == key_number; });
 }
 
 auto find_session(auto& sessions, const Session& session) {
   return std::find_if(sessions.begin(), sessions.end(),
                       [&](const auto& held) { return held.session.get() == &session; });
 }
+
+void erase_where(auto& all, auto goes) { all.erase(std::remove_if(all.begin(), all.end(), goes), all.end()); }
 
 }  // namespace
 
@@ -136,7 +138,7 @@ bool Keyring::still_wanted(MemberId peer, Instant now) {
 
 std::uint8_t Keyring::unused_key_number(MemberId peer) {
   const std::lock_guard lock{mutex_};
-  const std::vector<Held>& sessions = entry(peer).sessions;
+  const auto& sessions = entry(peer).sessions;
   while (true) {
     const auto number =
         static_cast<std::uint8_t>(2 * random_.below(kProbeKeyNumber / 2) + (self_ > peer ? 1 : 0));
@@ -149,8 +151,8 @@ void Keyring::add(std::shared_ptr<Session> session, Instant now) {
   Peer* const peer = find(session->peer);
   if (peer == nullptr || (is_standing_by(candidacy_.posture) && session->key_number != kProbeKeyNumber))
     return;
-  std::vector<Held>& sessions = peer->sessions;
-  std::erase_if(sessions, [&](const Held& held) { return held.session->key_number == session->key_number; });
+  auto& sessions = peer->sessions;
+  erase_where(sessions, [&](const Held& held) { return held.key_number == session->key_number; });
   if (sessions.size() == kSessionsMax) {
     const auto by_worth = [](const Held& a, const Held& b) { return a.confirmed < b.confirmed; };
     sessions.erase(std::min_element(sessions.begin(), sessions.end(), by_worth));
@@ -158,7 +160,7 @@ void Keyring::add(std::shared_ptr<Session> session, Instant now) {
   const Instant expires_at = session->key_number == kProbeKeyNumber ? now + kGrace : kNever;
   // Spread out, so that a network that started together does not renew together.
   sessions.push_back(
-      {std::move(session), now, now + kRenewAfter - random_.up_to(kRenewAfter / 4), expires_at});
+      {session, session->key_number, now, now + kRenewAfter - random_.up_to(kRenewAfter / 4), expires_at});
 }
 
 std::optional<Rival> Keyring::rival_of(const Session& session, Instant now) {
@@ -183,14 +185,13 @@ bool Keyring::confirm(const Session& session) {
   peer.wanted = false;
   peer.dial_pause = kDialPauseMin;
   peer.incumbent_at = session.endpoint;
-  std::erase_if(peer.sessions, [&](const Held& other) { return other.host && other.host != session.host; });
+  erase_where(peer.sessions, [&](const Held& other) { return other.host && other.host != session.host; });
   return peer.incumbent.appoint(session.host);
 }
 
 void Keyring::remove(const Session& session) {
   const std::lock_guard lock{mutex_};
-  std::erase_if(entry(session.peer).sessions,
-                [&](const Held& held) { return held.session.get() == &session; });
+  erase_where(entry(session.peer).sessions, [&](const Held& held) { return held.session.get() == &session; });
 }
 
 void Keyring::postpone(MemberId peer, Duration wait, Instant now) {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "base/random.h"
 #include "net/greeting.h"
 #include "net/session.h"
@@ -87,6 +88,7 @@ class Keyring {
  private:
   struct Held {
     std::shared_ptr<Session> session;
+    std::uint8_t key_number = 0;  // the session's, which is seldom in the cache
     Instant added_at;
     Instant renew_at;
     Instant expires_at = kNever;
@@ -95,7 +97,7 @@ class Keyring {
   };
   struct Peer {
     bool member = false;
-    std::vector<Held> sessions;  // oldest first
+    absl::InlinedVector<Held, 2> sessions;  // oldest first
     Incumbent incumbent;
     Endpoint incumbent_at;
     Instant heard_at = kLongAgo;
