@@ -1,7 +1,5 @@
 #include "multicast/origin/gate.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -17,7 +15,6 @@ constexpr Duration kBacklogClearing = 2s;       // the usual deadline of a submi
 // What headers and headroom leave of a link.
 constexpr double kSqueezed = 0.93;
 
-Duration credit(const Timing& timing) { return timing.admission_credit() + std::min(scaled(timing.host.lateness, TRIAL("AC", 0)), timing.round_trip_max); }
 }  // namespace
 
 // A block is paid for after it has passed, so a thousand quiet streams would each get one through at any
@@ -38,7 +35,7 @@ void Gate::on_admitted(std::size_t bytes, std::size_t batches, Instant now) {
   batch_pacer_.charge(static_cast<double>(batches + 1), now);  // the block has a signature too
   pacer_.charge(static_cast<double>(bytes), now);
   waiting_bytes_ -= std::min(waiting_bytes_, bytes);
-  if (waiting_bytes_ == 0) pacer_.set_rate(pacer_.rate(), credit(context_.timing), now);
+  if (waiting_bytes_ == 0) pacer_.set_rate(pacer_.rate(), context_.timing.admission_credit(), now);
 }
 
 double Gate::block_bytes_for(Rate rate) const {
@@ -74,12 +71,12 @@ Admission Gate::admission(std::size_t waiting_bytes, Instant now) {
   asked_ = now;
   // The time for which a block is put off is made up for, so that the rate stays the same.
   const Duration hold = dispatcher_.routes().hold();
-  pacer_.set_rate(rate, credit(timing) + (waiting_bytes > 0 ? hold : 0s), now);
-  batch_pacer_.set_rate(batches_allowed(), credit(timing), now);
+  pacer_.set_rate(rate, timing.admission_credit() + (waiting_bytes > 0 ? hold : 0s), now);
+  batch_pacer_.set_rate(batches_allowed(), timing.admission_credit(), now);
 
   const double block_bytes = block_bytes_for(rate);
   const bool backed_up = static_cast<double>(dispatcher_.bytes_waiting()) >
-                             block_bytes + rate.bytes_in(TRIAL("DB", 0) ? timing.trips(1, 30) + std::min(timing.host.lateness, timing.round_trip_max) : timing.dispatch_backlog()) ||
+                             block_bytes + rate.bytes_in(timing.dispatch_backlog()) ||
                          dispatcher_.memory() > context_.memory_for_sending();
   if (!plan_.contended) first_turn_ = kLongAgo;
   return {.opens_at = backed_up ? kNever

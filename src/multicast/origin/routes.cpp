@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -124,7 +122,7 @@ void Routes::hear(MemberId relay, Instant now) {
   const Duration onward = std::max((is_own ? own : peer.report).round_trip_farthest / 2,
                                    counts_votes ? context_.to_commit[index_of(relay)] : 0s);
   route.way =
-      round_trip / 2 + onward + route.step + scaled(timing.wait_unusual((is_own ? own : peer.report).lateness), TRIAL("C", 1));
+      round_trip / 2 + onward + route.step + timing.wait_unusual((is_own ? own : peer.report).lateness);
   route.detour = std::max<Duration>(route.way - timing.way_usual(counts_votes), 0s);
   route.blind = round_trip + (round + timing.receipt_interval()) / 2;
   if (!is_own) route.blind += timing.grace(peer.report.lateness);

@@ -35,7 +35,6 @@ class Atlas {
   struct Question {
     std::vector<MemberId> members;  // the live ones
     bool has_queues = false;
-    std::vector<Duration> waits;
 
     bool operator==(const Question&) const = default;
   };
