@@ -45,6 +45,11 @@ TEST_F(LateMembers, StillRelayWhileTheyRun) {
   EXPECT_GT(score(play_with({30ms, 100ms}))["share_of_optimum"], 0.9);
 }
 
+TEST_F(LateMembers, MakeUpForTheTimeInWhichTheyCouldAdmitNothing) {
+  const Figures figures = score(play_with({150ms, 400ms}));
+  EXPECT_GT(figures["worst_origin_share"].get<double>() / figures["share_of_optimum"].get<double>(), 0.92);
+}
+
 TEST_F(LateMembers, FindTheirUplinksWhateverWasDeclared) {
   const std::map<std::size_t, double> parts_declared{{0, 0}, {1, 0.1}, {6, 1}, {7, 3}};
   for (const auto& [site, part] : parts_declared) {

@@ -59,12 +59,14 @@ struct Timing {
   static Duration lateness_tolerated() { return 2 * lateness_usual(); }
   static Duration lateness_harmful() { return 8 * lateness_usual(); }  // all that the promise can spare
   static Duration storing_usual() { return 5 * lateness_usual(); }     // of a large block, on any host
+  Duration wait_made_up() const { return std::min(host.lateness, lateness_harmful()); }
   Duration turn_usual() const { return std::max(trips(1, 100), kTurnMin); }
   // How late a turn may be without leaving the link idle. Making up for it queues as much in the link.
   Duration uplink_credit() const { return host.turn + 3ms + host.uplink_slack; }
-  // How much longer than elsewhere a datagram may wait at a member that reports this lateness.
+  // How much longer than elsewhere a datagram waits at a member that reports this lateness: a stall is half
+  // over when it comes.
   Duration wait_unusual(Duration peers_lateness) const {
-    return std::max<Duration>(peers_lateness - lateness_of_hubs - lateness_usual(), 0s);
+    return std::max<Duration>(peers_lateness - lateness_of_hubs - lateness_usual(), 0s) / 2;
   }
   Duration sending_ahead_max(bool shallow) const { return shallow ? turn_usual() : trips(1, 14); }
   Duration gather_max(bool is_hub) const { return trips(1, is_hub ? 30 : 4); }  // only a hub is waited for
@@ -75,9 +77,10 @@ struct Timing {
   Duration thrifty_block_span() const { return trips(1, 6); }
   Duration block_span_max() const { return trips(1); }
   Duration linger() const { return trips(1, 5); }  // of a batch, waiting for others to share a block
-  Duration admission_credit() const { return trips(1, 6); }  // the unused time that may be made up for
+  // The unused time that may be made up for, and what a late host could not use.
+  Duration admission_credit() const { return trips(1, 6) + wait_made_up(); }
   // Beyond one block; more closes the gate. What a late host has admitted must last until it can admit again.
-  Duration dispatch_backlog() const { return trips(1, 30) + std::min(host.lateness, lateness_harmful()); }
+  Duration dispatch_backlog() const { return trips(1, 30) + wait_made_up(); }
 
   // Dispatch. A burst may be this long for the stream, for all relays, or for the narrowest
   // downlink.
@@ -162,8 +165,7 @@ struct Timing {
   // and for its usual wait. Or it would fetch a part of what it could, and the origins would slow to that.
   Duration request_burst() const { return trips(1, 60); }
   Duration request_credit() const {
-    return std::max(
-        {request_burst(), host.turn + host.uplink_slack, std::min(host.lateness, lateness_harmful()) / 3});
+    return std::max({request_burst(), host.turn + host.uplink_slack, wait_made_up() / 3});
   }
   Duration answer_burst() const { return trips(1, 10); }          // of a holder's share of its uplink
   Duration small_request_credit() const { return trips(1, 10); }  // lost datagrams overtake a catch-up so far
