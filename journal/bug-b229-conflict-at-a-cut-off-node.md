@@ -11,3 +11,14 @@
 **Tests.** `SecondNode.MayHaveSavedABatchSoTheFirstCallsNoUncommittedRivalAConflict` and `SecondNode.MayHaveSavedABatchSoTheFirstLetsNoUncommittedOnesOvertakeIt`.
 
 **Cost.** In a first epoch those two refusals may take one commit longer, as they do in every other.
+
+## `unknown_producer` and `left`
+
+A reading of this fix asked about the other two answers that tell a client that no attempt has saved its batch. Both were false at such a node.
+The standby committed a batch of a producer that was added after the cut, and the first node called it unknown; that was shown on real processes. Or the first node got a roster file by which its member leaves, and said `left` of a batch that the standby had committed.
+
+**Fix.** A node whose other site may have taken over says `unchecked` for both.
+
+**Tests.** `SecondNode.MayHaveSavedABatchOfANewProducerSoTheFirstCallsNoneUnknown` and `SecondNode.MayHaveSavedABatchSoTheFirstTellsNobodyThatItCameTooLate`.
+
+**Cost.** A client that really is unknown learns that only once the node is in touch again.

@@ -943,6 +943,35 @@ TEST_F(SecondNode, MayHaveSavedABatchSoTheFirstLetsNoUncommittedOnesOvertakeIt) 
   EXPECT_EQ(network.refusal(kFirst, network.batch(0, 2, "two")), Reason::kUnchecked);
 }
 
+TEST_F(SecondNode, MayHaveSavedABatchOfANewProducerSoTheFirstCallsNoneUnknown) {
+  cut_off(kFirst);
+  fail_over();
+  const ledger::SigningKey key = test_key(9, kProducerKey);
+  ledger::Roster next = *network.roster;
+  next.members[0].producers.push_back(
+      {.id = ledger::ProducerId{1}, .name = "new", .key = key.public_key(), .added_in = next.version + 1});
+  ASSERT_TRUE(network[1].set_roster(network.enact(next), network.now).ok());
+  network.run(5s);
+  const ledger::Batch unsigned_batch{
+      .producer = ledger::ProducerId{1}, .producer_sequence = 1, .payload = Slice::adopt(std::string{"two"})};
+  const ledger::Batch batch = sign_batch(next.network, member_at(0), unsigned_batch, key).batch;
+  ASSERT_EQ(network.refusal(kSecond, batch), std::nullopt);
+  ASSERT_TRUE(all_read({"one", "two"}));
+  EXPECT_EQ(network.refusal(kFirst, batch), Reason::kUnchecked);
+}
+
+TEST_F(SecondNode, MayHaveSavedABatchSoTheFirstTellsNobodyThatItCameTooLate) {
+  cut_off(kFirst);
+  fail_over();
+  save(kSecond, "two");
+  ASSERT_TRUE(all_read({"one", "two"}));
+  ledger::Roster next = *network.roster;
+  next.members[0].leaving = true;
+  ASSERT_TRUE(network[kFirst].set_roster(network.enact(next), network.now).ok());
+  ASSERT_TRUE(becomes(kFirst, State::kLeaving));
+  EXPECT_EQ(network.refusal(kFirst, network.batch(0, 2, "two")), Reason::kUnchecked);
+}
+
 // It names a lower feature level, and gets no further than the roster that it has.
 TEST_F(SecondNode, OnAReleaseThatCannotFollowTheRosterKeepsTheFirstOutNoLonger) {
   network.kill(kFirst);

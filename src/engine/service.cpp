@@ -137,6 +137,7 @@ custody::Triage::Door Service::door(Instant now) const {
           .closed = may_be_old() ? unknown : kClosedFor.at(is_leaving ? state_in_term(now) : present),
           .forked = is_halted(),
           .may_be_old = may_be_old(),
+          .may_be_replaced = may_be_replaced(now) && !is_removed(),
           .is_leaving = is_leaving,
           .allowed_bytes = parts_.allowances.beyond(admitted_end())};
 }

@@ -216,6 +216,9 @@ void Triage::turn_away(Submission submission, Reason reason) {
 }
 
 void Triage::refuse(Submission submission, Reason reason) {
+  // After these a client takes the batch for one that no attempt has saved.
+  if (door_.may_be_replaced && (reason == Reason::kUnknownProducer || reason == Reason::kLeft))
+    reason = Reason::kUnchecked;
   const absl::StatusCode code = code_of(reason);
   Refusal refusal{reason};
   if (reason == Reason::kNetworkBusy || reason == Reason::kQueueFull) {

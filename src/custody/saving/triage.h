@@ -23,6 +23,8 @@ class Triage {
     bool forked = false;
     // The log may be an old one. It can show that a batch is saved, but not that it is not.
     bool may_be_old = false;
+    // The member's other node may have taken over, and saved batches under a roster that this one lacks.
+    bool may_be_replaced = false;
     // Nothing but orphans may be saved any more.
     bool is_leaving = false;
     // It closes once so much more is admitted.
