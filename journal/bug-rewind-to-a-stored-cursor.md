@@ -10,6 +10,8 @@ A subscription's first response now names every stream, so both libraries' curso
 
 **Test.** `test_a_rewind_to_a_subscribers_cursor_takes_back_the_streams_that_had_no_batch_then` in `tests/shipping/consumers_test.py`.
 
+A node that had just lost its disk did not know of the trims yet, and named such a stream all the same. That was found by reading. It now names a beginning only once it may claim it. Test: `Opening.AtAWipedNodeNamesNoBeginningOfAStreamThatIsTrimmed`.
+
 ## Streams that no cursor can name
 
 That left the stream of a member that joined after the backup, and those that a cursor from `Seek` left out because they had nothing older.

@@ -137,6 +137,23 @@ TEST(Opening, OfTheOldestBatchesWaitsForPeersHoweverLongAfterLostReplicas) {
   EXPECT_EQ(place_after_a_silence(network, v1::SubscribeRequest::START_OLDEST), 2);
 }
 
+TEST(Opening, AtAWipedNodeNamesNoBeginningOfAStreamThatIsTrimmed) {
+  engine::TestNetwork network{4};
+  network.set_retention(1s);
+  network.start_all();
+  network.save(1, 1, "old");
+  for (const std::size_t index : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_trimmed(index, 1, 2));
+  network.wipe(0);
+  network.start(0);
+  std::optional<ledger::Cursor> begins;
+  const auto on_open = [&](auto it) { begins = it.value().cursor; };
+  EXPECT_TRUE(network.run_until([&] {
+    EXPECT_TRUE(Opening::of({}, {}).value().open(network[0], on_open, network.now));
+    EXPECT_FALSE(begins.value().positions.contains(member_at(1)));
+    return HasFailure() || (!network[0].is_catching_up(network.now) && begins->positions.size() == 3);
+  }));
+}
+
 TEST(Opening, OfNewBatchesSkipsNoneThatAwaitVotesOnceAWipedNodeHasCaughtUp) {
   engine::TestNetwork network{4};
   network.start_all();
