@@ -27,4 +27,4 @@ They echo it to an origin that is starting. It takes the highest that more voter
 
 **Cost.** Ten bytes in those notes, and as many for each idle member in `custody`.
 
-The time is not signed, so a voter that loses its disk cannot get it from another. It is gone if the origin's disk is lost and too few voters still have it. A next format of floors should carry it.
+The time is not signed, so a voter that loses its disk cannot get it from another. It then [goes by its own clock](bug-b183-clocks-and-seek.md).

@@ -32,6 +32,11 @@ void Notes::on_note(MemberId peer, const custody::Note& note, Instant now) {
 // loses its disk. It comes with the announcement, and so before the watermark.
 void Notes::keep_times(MemberId peer, const custody::Note& note) {
   if (note.time_ms > time_of(times_.latest(), peer)) times_.change(kNever)[peer] = note.time_ms;
+  // This member may have lost that time too, or joined later. But what is trimmed was saved before now.
+  const ledger::Sequence trimmed = parts_.floors.known(peer).tip.next_sequence;
+  if (!note.settled && time_of(times_.latest(), peer) == 0 && trimmed > ledger::kFirstSequence &&
+      trimmed >= parts_.syncer.synced(peer).next_sequence)
+    times_.change(kNever)[peer] = context_.settings.wall_clock().time_since_epoch() / 1ms;
   if (note.echoed_time_ms <= parts_.saver.latest_time_ms() || service_.has_begun()) return;
   std::vector<std::uint64_t> echoed;
   for (const MemberId voter : context_.other_voters)

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::engine {
@@ -110,6 +111,54 @@ TEST(Seeking, HidesNoTrimThoughAllDisksWereLostInTurn) {
     }
     network.wipe(0);
   }));
+}
+
+TEST(Seeking, HidesNoTrimThoughNoVoterHasKeptTheTime) {
+  TestNetwork network{7};
+  Duration set_back{};
+  const auto start = [&](std::size_t index) {
+    network.settings.custody.wall_clock = [&, index] {
+      return std::chrono::system_clock::time_point{24h + network.now.time_since_epoch()} -
+             (index == 0 ? set_back : 0s);
+    };
+    network.start(index);
+  };
+  network.set_retention(5s);
+  for (const std::size_t index : {0, 1, 2, 3, 4, 5, 6}) start(index);
+  ASSERT_TRUE(network.run_until_serving(0));
+  const auto before = std::chrono::floor<std::chrono::milliseconds>(network.settings.custody.wall_clock());
+  network.save(0, 1, "a");
+  for (const std::size_t index : {0, 1, 2, 3, 4, 5, 6}) ASSERT_TRUE(network.run_until_trimmed(index, 0, 2));
+  network.wipe(0);
+  for (const std::size_t index : {1, 2, 3, 4, 5, 6}) {
+    network.wipe(index);
+    start(index);
+    ASSERT_TRUE(network.run_until_serving(index));
+    network.run(5s);
+  }
+  set_back = 1h;
+  start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  network.save(0, 2, "b");
+  ASSERT_TRUE(network.run_until([&] { return network[3].delivery().fetch_committed(member_at(0), 2).ok(); }));
+  EXPECT_FALSE(network[3].delivery().seek(member_at(0), before).value().has_value());
+}
+
+TEST(KnownIssueOfATimeFarAhead, SeekingFindsLaterBatchesOnceThatOneIsTrimmed) {
+  TestNetwork network{3};
+  ledger::WallTime clock = ledger::wall_time(1'000'000'000);
+  network.settings.custody.wall_clock = [&] { return clock; };
+  network.set_retention(5s);
+  network.start_all();
+  network.save(0, 1, "a");
+  ASSERT_TRUE(network.run_until_trimmed(1, 0, 2));
+  for (const std::uint64_t number : {2, 3}) {
+    clock = ledger::wall_time(10 * number);
+    network.save(0, number, "b");
+  }
+  ASSERT_TRUE(network.run_until([&] { return network[1].delivery().fetch_committed(member_at(0), 3).ok(); }));
+  const auto position = network[1].delivery().seek(member_at(0), ledger::wall_time(25)).value();
+  EXPECTED_TO_FAIL(EXPECT_EQ(position.value_or(ledger::Position{}).next, 3));
 }
 
 TEST(Seeking, IsNotSpoiledByOneVotersEchoOfATimeFarAhead) {
