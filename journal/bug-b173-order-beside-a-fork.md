@@ -36,6 +36,25 @@ The network then grew to seven, where the word of two is not enough to commit th
 A forked voter's echo now counts for nothing (`engine/inbox.cpp`), and the test is `OneOrder.AcceptsNoSlotOnTheEchoOfAVoterThatHasForked`. It costs this: a cut needs a quorum of echoes without that voter, as each new term already did.
 A slot that is accepted before the fork is known can still bind the others.
 
+### The same seed again
+
+Once other changes had moved its timing, the liar's echo came before the fork was known, and the order stood as before. Five ledgers also lacked three batches that two had read.
+
+**Cause.** Two honest voters knew of that commit. Among four they are a weak quorum. But one was away while the network grew to seven, where it takes three, and a handover leaves a forked stream out.
+
+| option | why not |
+| --- | --- |
+| Believe a weak quorum of the voters of that time. | Among seven, both may be liars by now. |
+| Let the handover wait for that stream. | One liar could then hold up every change of voters. |
+| Open a term without the slot, as only one voter has accepted it. | The forked stream may yet commit a second acceptance. It would also change the rule, which needs a feature level. |
+
+**Fix.** A voter that has forked is one of the faulty, so at most f − 1 others are. The word of f others is thus enough, to fetch its blocks, to leave another branch, and to commit. It never takes fewer than two, as B172 taught.
+No fewer faults are borne: such an origin already counted as voting for every block.
+
+**Tests.** `OneOrder.GoesOnBesideAForkThoughTheNetworkHasGrownBeforeAllKnewItsLastCommit`, and `Tracker.AForkedOriginSpares…`.
+
+That covers three new voters at least. If more come while a witness of the last commit is away, the order still needs the governors.
+
 ## What is left
 
 Beyond the bound the order can stand until the governors act.

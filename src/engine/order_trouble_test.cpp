@@ -297,6 +297,33 @@ TEST_F(OneOrder, AcceptsNoSlotOnTheEchoOfAVoterThatHasForked) {
   expect_one_order({1, 2});
 }
 
+// Only m1 and m2 have seen those batches commit. That was a weak quorum, until the network grew.
+TEST_F(OneOrder, GoesOnBesideAForkThoughTheNetworkHasGrownBeforeAllKnewItsLastCommit) {
+  network_.start_all();
+  network_.run(2s);
+  network_.isolate({3});
+  network_.save_at_clone(0, {3}, 9, "never committed");
+  pay({0}, 2);
+  expect_one_order({1, 2});
+  for (const std::size_t node : {0, 2}) network_.kill(node);
+  network_.heal();
+  for (const std::size_t node : {1, 3})
+    ASSERT_TRUE(network_.run_until([&] { return network_.status(node).streams.at(0).forked; }));
+
+  for (const std::size_t newcomer : {4, 5, 6}) {
+    ledger::Roster next = *network_.roster;
+    next.members.push_back(test_member(newcomer));
+    ASSERT_EQ(network_[1].set_roster(network_.roster = network_.enact(next), network_.now), absl::OkStatus());
+    network_.add_node();
+    network_.start(newcomer);
+    network_.run(5s);
+  }
+  network_.start(2);
+  ASSERT_TRUE(network_.run_until_serving(3));
+  pay({3}, 2);
+  expect_one_order({1, 2, 3, 4, 5, 6});
+}
+
 // Two liars among seven let only m2 see the last batch of a forked stream committed.
 class OrderBesideAFork : public OneOrder {
  protected:

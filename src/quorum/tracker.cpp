@@ -23,8 +23,15 @@ void Tracker::presume_votes_of(MemberId origin) {
   recount();
 }
 
+bool Tracker::presumes_word() const {
+  const VoterSet& newest = configuration_->sets.back();
+  const auto is_origin = [&](Seat seat) { return configuration_->voters[seat] == presumed_; };
+  return presumed_ && newest.weak_quorum > 2 && std::ranges::any_of(newest.seats, is_origin);
+}
+
 void Tracker::recount() {
-  Height decided = 0;
+  if (progress_.empty()) return;
+  Height decided = presumes_word() ? height_of_weak_quorum() : 0;
   for (const Progress& progress : progress_) decided = std::max(decided, height_of_quorum(progress));
   commit(decided);
 }
@@ -85,7 +92,9 @@ Height Tracker::height_of_quorum(const Progress& vote) const {
 Height Tracker::height_of_weak_quorum() const {
   const VoterSet& newest = configuration_->sets.back();
   std::vector<Height> heights;
-  for (const Seat seat : newest.seats) heights.push_back(progress_[seat].committed);
+  const std::optional<MemberId> presumed = presumes_word() ? presumed_ : std::nullopt;
+  for (const Seat seat : newest.seats)
+    heights.push_back(configuration_->voters[seat] == presumed ? named_ : progress_[seat].committed);
   return reached_by(newest.weak_quorum, std::move(heights));
 }
 

@@ -8,7 +8,8 @@
 //
 // An origin that has forked could complete a quorum for some nodes only. So it counts as voting for every
 // block, wherever a voter may be faulty: it could have sent those votes anyway. See
-// journal/bug-withheld-vote.md.
+// journal/bug-withheld-vote.md. It is also known to be one of the faulty, so the word of one voter fewer will
+// do, though never that of only one.
 #pragma once
 
 #include "quorum/joint.h"
@@ -32,6 +33,8 @@ class Tracker {
   // Its stream has forked.
   void presume_votes_of(MemberId origin);
   bool is_forked() const { return presumed_.has_value(); }
+  // That origin counts in every weak quorum.
+  bool presumes_word() const;
   // That voter has started again.
   void forget(Seat seat);
   // All that was known of the blocks is void.

@@ -52,6 +52,28 @@ TEST(Tracker, AForkedOriginCountsOnceForEveryBlockAlsoAfterItsCopyWasCut) {
   EXPECT_EQ(tracker.committed(), 5);
 }
 
+TEST(Tracker, AForkedOriginSparesOneWordButNeverLeavesOnlyOne) {
+  const JointConfiguration of_seven = JointConfiguration::of(voters_from(0, 7, 5));
+  for (const JointConfiguration* configuration : {&kOfFour, &of_seven}) {
+    Tracker tracker{*configuration};
+    tracker.presume_votes_of(member_at(0));
+    tracker.count(1, kCommitted, block(5));
+    EXPECT_EQ(tracker.committed(), 0);
+    tracker.count(2, kCommitted, block(4));
+    EXPECT_EQ(tracker.committed(), 4);
+  }
+}
+
+TEST(Tracker, AForkedOriginSparesNoWordIfItIsNoVoterAndNoneBesideItsOwn) {
+  const JointConfiguration of_seven = JointConfiguration::of(voters_from(0, 7, 5));
+  for (const std::size_t origin : {7, 1}) {
+    Tracker tracker{of_seven};
+    tracker.presume_votes_of(member_at(origin));
+    for (const Seat seat : {1, 2}) tracker.count(seat, kCommitted, block(5));
+    EXPECT_EQ(tracker.committed(), 0);
+  }
+}
+
 TEST(Tracker, AForkedOriginDoesNotCountWhereNoVoterMayBeFaulty) {
   const JointConfiguration of_three = JointConfiguration::of(voters_from(0, 3, 2));
   Tracker tracker{of_three};

@@ -68,6 +68,8 @@ class Voting {
   void set_removed(MemberId origin, bool is_removed);
   // That member has signed two histories.
   void on_forked(MemberId origin);
+  // As in Tracker.
+  bool presumes_word_of(MemberId origin) const { return at(origin).tracker.presumes_word(); }
   // The governors have ended that member's stream at this block.
   void set_end(MemberId origin, const ledger::Digest& block);
   // It casts no vote there meanwhile: see ledger/boundary.h.

@@ -284,6 +284,7 @@ void Branches::on_refuted(MemberId voter, const BranchQuery& query, Inquiry& inq
   const Landmark first = query.landmark;
   if (inquiry.refuters.empty()) ask_voters({origin, first});
   inquiry.refuters.insert(voter);
+  if (commits_.voting().presumes_word_of(origin)) inquiry.refuters.insert(origin);
   if (!is_weak_quorum(inquiry.refuters)) return;
   const ledger::Tip* held = commits_.voting().find(origin, first.height);
   if (first.height <= commits_.decided(origin).height && held != nullptr && held->hash == first.hash)

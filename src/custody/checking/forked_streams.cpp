@@ -151,7 +151,11 @@ Offset ForkedStreams::committed_here(MemberId origin) const {
 
 Offset ForkedStreams::committed_elsewhere(MemberId origin, const Survey& survey) const {
   std::vector<Offset> points;
-  for (const auto& [voter, answer] : survey.answers) points.push_back(answer.committed);
+  const bool is_presumed = commits_.voting().presumes_word_of(origin);
+  for (const auto& [voter, answer] : survey.answers) {
+    if (voter != origin || !is_presumed) points.push_back(answer.committed);
+  }
+  if (is_presumed) points.push_back(UINT64_MAX);
   return within_end(origin, quorum::reached_by(commits_.weak_quorum_of_others(), std::move(points)));
 }
 
