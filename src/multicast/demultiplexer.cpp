@@ -26,13 +26,15 @@ void Demultiplexer::flush(Instant now) {
 void Demultiplexer::on_burst(const Burst& burst, Instant now) {
   if (!is_peer(burst.from)) return;
   count(burst, now);
+  if (burst.relay_state) parts_.context.peer(burst.from).on_relay_state(*burst.relay_state, now);
   for (const ChunkRun& run : burst.runs) on_chunks(burst.from, run, burst.first_at, now);
   for (const Sent& sent : burst.announced) parts_.reassembler.on_sent(sent, now);
   for (const Bytes& frames : burst.unread) read_frames(burst.from, frames, burst.last_at, now);
 
-  // A long loss takes its announcements with it. If the origin itself sent it, it lay just before this run.
+  // A long loss takes its announcements with it. If the origin itself sent it, it lay just before this run,
+  // unless that begins a round.
   constexpr int kLongLoss = 8;
-  if (burst.missed < kLongLoss || burst.runs.empty()) return;
+  if (burst.missed < kLongLoss || burst.runs.empty() || burst.relay_state) return;
   if (const ChunkRun& run = burst.runs.front(); run.leg == Leg::kFanOut && run.origin == burst.from) {
     const Offset lost = static_cast<Offset>(burst.missed) * context_.datagram_bytes_to(burst.from);
     parts_.reassembler.on_lost(run.origin, {run.offset - std::min(run.offset, lost), run.offset}, now);

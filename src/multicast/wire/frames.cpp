@@ -222,7 +222,8 @@ std::optional<Frame> read_frame(Reader& in) {
 }
 
 bool begins_with_data(ByteView datagram) {
-  return !datagram.empty() && datagram.front() > kPadding && datagram.front() <= kSent;
+  const std::uint8_t type = datagram.empty() ? std::uint8_t{kPadding} : datagram.front();
+  return (type > kPadding && type <= kSent) || type == kRelayState;
 }
 
 std::size_t chunk_header_size(const Chunk& chunk) {

@@ -114,7 +114,7 @@ using Frame = std::variant<Padding, Chunk, Sent, RelayReceipt, Request, Lack, Pr
 
 void write_frame(Writer& out, const Frame& frame);
 std::optional<Frame> read_frame(Reader& in);
-// With a Chunk or a Sent, by its first byte.
+// With a Chunk, a Sent or a RelayState, by its first byte.
 bool begins_with_data(ByteView datagram);
 
 // What precedes a chunk's bytes. It ends with their count, in two bytes.

@@ -35,6 +35,10 @@ bool Splicer::add(const Frame& frame) {
     burst_.announced.push_back(*sent);
     return true;
   }
+  if (const auto* state = std::get_if<RelayState>(&frame)) {
+    burst_.relay_state = *state;
+    return true;
+  }
   const auto* chunk = std::get_if<Chunk>(&frame);
   if (chunk == nullptr || chunk->bytes.empty()) return std::holds_alternative<Padding>(frame);
   if (!continues_run(*chunk)) {

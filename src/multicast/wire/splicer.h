@@ -24,6 +24,7 @@ struct Arrivals {
 struct Burst : Arrivals {
   absl::InlinedVector<ChunkRun, 1> runs;  // each keeps only its own bytes alive
   std::vector<Sent> announced;
+  std::optional<RelayState> relay_state;  // the last
   // Each is the end of a datagram, from its first frame that is of another kind or malformed.
   std::vector<Bytes> unread;
 

@@ -38,6 +38,15 @@ TEST(Splicer, MakesOneRunOfAWholeTrain) {
   }
 }
 
+TEST(Splicer, MakesOneRunOfARoundThatBeginsWithItsRelaysState) {
+  const Bytes first = datagram_of({RelayState{.queue = 25ms}, chunk_of({0, 100})});
+  ASSERT_TRUE(Splicer::takes(first));
+  const Burst burst = spliced({first, datagram_of({chunk_of({100, 200})})});
+  ASSERT_EQ(burst.runs.size(), 1);
+  EXPECT_EQ(burst.runs[0].range(), (Range{0, 200}));
+  EXPECT_EQ(burst.relay_state.value().queue, 25ms);
+}
+
 TEST(Splicer, NeedsNoDatagramOfWhichItHasKeptACopy) {
   Splicer splicer;
   std::vector<Bytes> datagrams;
