@@ -29,3 +29,11 @@ Where the manifest carries the blocks, one of two files `carried.N` gets them to
 A round that is carried is written three times for two, with one more thread and descriptor. After a rollback the two files keep the last blocks until the next upgrade, or until they are deleted.
 
 Three damaged files can still hide a block, as in every release.
+
+## The tools did not read what was carried
+
+**Found by** an outside test of that fix, on real nodes. After a power loss and one damage to the last block, `verify` called it never confirmed, and `resubmit` exited with 0 without it. The manual then lets the disk go.
+
+**Cause.** Only a start took blocks from their carried copies, ever since the manifest has carried them.
+
+**Fix.** A store that is only read finds the same blocks. `resubmit` offers them, and `verify` checks and names them. **Test.** `ASalvage.FindsABlockThatIsWholeOnlyWhereItWasCarried`.

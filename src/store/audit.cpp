@@ -42,6 +42,13 @@ class StreamAuditor {
       offset = blocks->back().range().end;
     }
     if (tip_ && tip_->hash != extent.end.hash) complain("it does not end as the manifest says");
+    for (const StoredBlock& block : log_.only_carried) {
+      if (block.header.origin != origin_) continue;
+      audit_.notes.push_back(
+          fmt::format("{}: block {} is torn or damaged in its segment, and whole in a carried copy", name(),
+                      block.header.height));
+      check(block);
+    }
     end_chain();
     if (version_max_ > roster_.version) {
       complain(fmt::format("it names roster {}, so its producers cannot be checked with roster {}",
@@ -172,11 +179,14 @@ absl::StatusOr<Audit> audit(FileSystem& files, const std::string& directory, con
   if (audit.owner.network != roster.network) {
     return absl::FailedPreconditionError(directory + " belongs to another network than this roster");
   }
-  if (findings->torn_bytes > 0) {
+  if (findings->torn_bytes > 0 && log.only_carried.empty()) {
     audit.notes.push_back(fmt::format("{} bytes at the tail are torn or left over, and were never confirmed",
                                       findings->torn_bytes));
   }
-  for (const MemberId origin : log.catalog.origins()) {
+  const std::vector<MemberId> held = log.catalog.origins();
+  std::set<MemberId> origins{held.begin(), held.end()};
+  for (const StoredBlock& block : log.only_carried) origins.insert(block.header.origin);
+  for (const MemberId origin : origins) {
     const Omission omitted = omissions.contains(origin) ? omissions.at(origin) : Omission{};
     TALLYRUN_TRY(StreamAuditor(log, origin, roster, audit).run(omitted));
     audit.streams += 1;

@@ -48,6 +48,9 @@ struct Log {
   BlockReader reader{directory, catalog, indexer, cache};
   Appender appender{directory, catalog, cache, spares};
   Committer committer{directory, catalog, appender, spares};
+  // If it is only read: the blocks behind the streams' ends that a start would append from their carried
+  // copies.
+  std::vector<StoredBlock> only_carried;
 };
 
 }  // namespace tallyrun::store

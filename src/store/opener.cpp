@@ -56,7 +56,7 @@ class Opener {
     if (writable()) TALLYRUN_TRY(put_right());
     log_.catalog.finish_opening(orphaned_);
     check_newest_segments();
-    if (writable()) TALLYRUN_TRY(reinstate_carried());
+    TALLYRUN_TRY(reinstate_carried());
     if (writable()) TALLYRUN_TRY(sync());
     return std::move(findings_);
   }
@@ -114,7 +114,7 @@ class Opener {
     log_.directory.salt = manifest->salt;
     log_.catalog.load(*manifest);
     manifest_ = *manifest;
-    if (writable()) Writer{manifest_.carried}.bytes(log_.committer.read_carried());
+    Writer{manifest_.carried}.bytes(log_.committer.read_carried());
     // Every block is held against these, and most concern no segment that is here.
     std::erase_if(manifest_.cuts, [&](const Cut& cut) {
       return inventory_.segments.empty() || cut.next_segment <= inventory_.segments.front();
@@ -315,13 +315,22 @@ class Opener {
   // Where the segments lack one, it was either torn or damaged. With a whole copy at hand, that does not
   // matter.
   absl::Status reinstate_carried() {
+    std::map<MemberId, ledger::Tip> ends;
     Slice rest = Slice::adopt(std::move(manifest_.carried));
     for (const std::size_t size : sizes_of_blocks(rest.view())) {
       absl::StatusOr<ledger::Block> block =
           ledger::parse_block(std::exchange(rest, rest.after(size)).part(0, size));
       TALLYRUN_TRY(block);
-      if (block->header.follows(log_.catalog.extent(block->header.origin).end))
-        TALLYRUN_TRY(log_.appender.reinstate(ledger::hash_block(options_.owner.network, *std::move(block))));
+      const MemberId origin = block->header.origin;
+      ledger::Tip& end = ends.try_emplace(origin, log_.catalog.extent(origin).end).first->second;
+      if (!block->header.follows(end)) continue;
+      const ledger::HashedBlock hashed = ledger::hash_block(options_.owner.network, *std::move(block));
+      if (writable()) {
+        TALLYRUN_TRY(log_.appender.reinstate(hashed));
+      } else {
+        log_.only_carried.push_back({hashed, end.offset, hashed.hash});
+      }
+      end = hashed.tip_after(end);
     }
     return absl::OkStatus();
   }

@@ -54,6 +54,7 @@ absl::Status salvage_log(Log& log, const Salvager& salvager, Salvage& found) {
     (is_lost ? found.damaged_bytes : found.unread_bytes) += hole->range.end - offset;
     offset = hole->range.end;
   }
+  for (const StoredBlock& block : log.only_carried) TALLYRUN_TRY(salvager.on_block(block));
   return absl::OkStatus();
 }
 

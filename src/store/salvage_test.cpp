@@ -44,6 +44,27 @@ TEST_F(Orphans, AreReadBeforeAndAfterAStartHasSetThemAside) {
   EXPECT_EQ(found.damaged_bytes + found.unread_bytes, 0);
 }
 
+using ASalvage = Orphans;
+
+TEST_F(ASalvage, FindsABlockThatIsWholeOnlyWhereItWasCarried) {
+  disk.set_sync_time(10ms);
+  for (int block = 0; block < 2; ++block) {
+    ASSERT_OK(archive->append(own.grow(1, 300)));
+    ASSERT_OK(archive->sync(Store::kOrigin, Haste::kQuick));
+  }
+  archive.reset();
+  disk.lose_power(MemoryFileSystem::Loss::kAllUnsynced);
+  const MemoryFileSystem::Listing segment = segments("origin").back();
+  disk.flip_bit(segment.path, 8 * (segment.size - 100));
+  const auto image = disk.snapshot();
+  for (const char* lost : {"origin/lock", "origin/manifest.0", "origin/manifest.1", "origin/manifest.2"}) {
+    disk.restore(*image);
+    disk.lose_file(lost);
+    EXPECT_THAT(heights(), ElementsAre(1, 2)) << lost;
+    EXPECT_EQ(found.damaged_bytes + found.unread_bytes, 0);
+  }
+}
+
 TEST_F(Orphans, AreMadeOfALogThatIsSetAsideWhereverTheProcessDies) {
   for (int block = 0; block < 3; ++block) ASSERT_OK(archive->append(own.grow(1, 3000)));
   ASSERT_OK(archive->sync(Store::kOrigin));
