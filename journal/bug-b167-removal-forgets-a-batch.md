@@ -47,7 +47,7 @@
 | disk | may have one if | it is cleared by | or by the governors' |
 | --- | --- | --- | --- |
 | the other site | the leaver's epoch is past the first era, which every other disk ends | its greeting as a standby, or its last note when it stopped for a waiting standby | dropping the address |
-| an absent member | the leaver has recovered within the retention | a note in this epoch that tells of no orphans | suspension |
+| an absent member | the leaver has rebooted or recovered within the retention | a note in this epoch that tells of no orphans | suspension |
 
 The greeting now has the release's level, so the silence of 0.6.0 is not taken for a word. The leaver believes more voters than may lie. They keep the word for the era, so a restart loses nothing.
 
@@ -61,7 +61,18 @@ The greeting now has the release's level, so the silence of 0.6.0 is not taken f
 `RosterChange.ALeaverStaysAndSavesAgainOnceItsLeaveIsCancelled` runs `roster leave --cancel` on real nodes.
 
 **Cost.** A reboot begins an era too, since it looks like a copy. So a leaver with several addresses that has ever rebooted must run its standby, or have the other addresses dropped. Its status says so.
-That word passes only through voters on this release. A leaver that has lost its disk within the retention waits for a dead member's suspension.
+That word passes only through voters on this release. A leaver that has rebooted or lost its disk within the retention waits for a dead member's suspension.
+
+### Two holes in that fix
+
+An outside test on real nodes found both within the hour.
+
+| how | cause | fix |
+| --- | --- | --- |
+| Of three sites, an empty standby cleared the one that had the batch and was down. | The peers keep one word for each member. | It counts only if there is one other address. |
+| A leaver on a snapshot of its disk did not wait for an absent holder. | Only a recovery counted, and a copy that lacks nothing else needs none. We had rejected just that rule for the other site. | The node records when it last started without its mark, in a field that 0.6.0 drops. |
+
+**Tests.** `AnUnheardSite.IsNotSpokenForByAThird` and `OrphansAndALeaver.WhoseHolderIsAwayHoldItUpThoughItsCopyOfADiskLackedNothingElse`.
 
 ## What is left
 

@@ -11,9 +11,11 @@ Beside a node that was `replaced`, and so would never take over, it fell silent 
 
 **Fix.** A greeting says whether its node is unfit: it is `replaced`, its disk is full, or it would give way itself. The peers tell only of one that is fit. The flag in their notes is the old one, so a node in service on 0.6.0 gains too.
 
-**Tests.** `SecondNode.WhoseDiskIsFullLeavesThePlaceToAFirstThatStillSaves` and `SecondNode.GivesNoWayToAFirstThatIsReplaced`.
+An outside test of that fix found one more kind: a standby whose release cannot follow the roster. The peers now leave that out too.
 
-**Cost.** A node with a dead disk keeps its place from a standby whose disk is full, though that might have made room once it served. Stopping the node still moves the place. A standby on 0.6.0 counts as fit.
+**Tests.** `SecondNode.WhoseReleaseCannotFollowTheRosterLeavesThePlaceToAFirstThatStillSaves`, `SecondNode.WhoseDiskIsFullLeavesThePlaceToAFirstThatStillSaves` and `SecondNode.GivesNoWayToAFirstThatIsReplaced`.
+
+**Cost.** A node with a dead disk keeps its place from a standby whose disk is full, though that might have made room once it served. Stopping the node still moves the place. Below level 5, a standby on 0.6.0 counts as fit.
 
 ## A node took its own stores for another program's files
 

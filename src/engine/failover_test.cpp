@@ -249,6 +249,15 @@ TEST_F(SecondNode, WhoseDiskIsFullLeavesThePlaceToAFirstThatStillSaves) {
   EXPECT_TRUE(network.run_until_serving(kSecond));
 }
 
+TEST_F(SecondNode, WhoseReleaseCannotFollowTheRosterLeavesThePlaceToAFirstThatStillSaves) {
+  is_standby_old = true;
+  start_second();
+  network.run(3s);
+  fail_replicas();
+  network.save(1, 1, "for the replicas");
+  EXPECT_TRUE(keeps_serving(kFirst));
+}
+
 TEST_F(SecondNode, GivesNoWayToAFirstThatIsReplaced) {
   cut_off(kFirst);
   fail_over();
@@ -470,6 +479,16 @@ TEST_F(AnUnheardSite, HoldsItUpThoughTheLeaverRestartsUntilTheGovernorsGiveItUp)
   leave();
   ASSERT_FALSE(is_handed_over());
   change_member([](ledger::Member& member) { member.other_addresses.clear(); });
+  EXPECT_TRUE(is_handed_over());
+}
+
+TEST_F(AnUnheardSite, IsNotSpokenForByAThird) {
+  change_member([](ledger::Member& member) { member.other_addresses.push_back("m0.third:7400"); });
+  network.wipe(kFirst);
+  stand_by();
+  leave();
+  ASSERT_FALSE(is_handed_over());
+  change_member([](ledger::Member& member) { member.other_addresses.pop_back(); });
   EXPECT_TRUE(is_handed_over());
 }
 

@@ -504,6 +504,40 @@ TEST_F(OrphansAndALeaver, WhoseHolderIsAwayThroughoutHoldItUpUntilThatReturns) {
   EXPECT_EQ(network.read_committed(2, 0), (Payloads{"first", "a"}));
 }
 
+TEST_F(OrphansAndALeaver, WhoseHolderIsAwayHoldItUpThoughItsCopyOfADiskLackedNothingElse) {
+  start();
+  network.run(3s);
+  const auto copy = network.node(0).disk.snapshot();
+  network.isolate({0, 1});
+  network.save(0, 2, "a");
+  ASSERT_TRUE(network.run_until_held(1, 0, 3));
+  network.run(200ms);
+  network.kill(1);
+  network.lose_power(0);
+  network.rewind(0, *copy);
+  network.run(50ms);
+  network.heal();
+  network.start(0);
+  ASSERT_TRUE(network.run_until_serving(0));
+  ASSERT_THAT(network.node(0).log, testing::Not(HasSubstr("empty, old or damaged")));
+  network.stop(0);
+  network.start(0);
+  let_leave(0);
+  ASSERT_FALSE(run_until_handed_over(0));
+  network.start(1);
+  ASSERT_TRUE(run_until_handed_over(0));
+  EXPECT_EQ(network.read_committed(2, 0), (Payloads{"first", "a"}));
+}
+
+TEST_F(OrphansAndALeaver, ThatHasOnlyRestartedWaitForNoAbsentMember) {
+  start();
+  network.kill(1);
+  network.stop(0);
+  network.start(0);
+  let_leave(0);
+  EXPECT_TRUE(run_until_handed_over(0));
+}
+
 TEST_F(OrphansAndALeaver, WhoseHolderIsSuspendedDoNotHoldItUp) {
   start();
   orphan({"a"});

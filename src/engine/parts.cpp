@@ -82,6 +82,7 @@ absl::Status Parts::check_start_of_order(const ledger::Roster& offered) const {
 void Parts::on_settling(custody::Startup::Disk disk, Instant now) {
   using enum custody::Startup::Disk;
   if (disk == kOld) ages.on_recovered(now);
+  if (!standings.was_proven()) ages.on_doubted(now);
   if (disk == kKept) return;
   replay_point.on_recovered(now);
   checkpoints.forget_from(context.self, archive->extent(context.self).end.height + 1);

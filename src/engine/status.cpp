@@ -115,14 +115,17 @@ std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now)
   }
   if (const std::vector<MemberId> absent = parts.handover.absent_holders(now); !absent.empty()) {
     text +=
-        "; it has lately gone on from another disk, whose last batches these members may hold, so bring "
-        "them back or have them suspended: " +
+        "; it has lately rebooted or lost a disk, and these members may hold batches that it lacks, so "
+        "bring them back or have them suspended: " +
         parts.context.names_of(absent);
   }
   if (parts.handover.awaits_other_site()) {
     text +=
         "; a disk at its other address may hold saved batches, so run that node on this release as the "
         "standby, or have the governors drop that address with `tallyrun roster set`";
+    if (parts.context.roster->find(parts.context.self)->other_addresses.size() > 1)
+      text +=
+          ". No standby counts while it has over two addresses, so drop each once its node names no batches";
   }
   if (const std::size_t files = parts.orphan_holder.set_aside().own; files > 0) {
     text += fmt::format(

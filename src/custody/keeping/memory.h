@@ -89,6 +89,7 @@ struct AgeMemory {
   Duration recovered_at{};          // the uptime at the end of the last recovery; zero if there was none
   std::vector<Snapshot> snapshots;  // the oldest first
   Duration emptied_at{};  // the uptime at the last start without the replicas; zero if there was none
+  Duration doubted_at{};  // likewise, on a disk that may have gone back
 
   bool operator==(const AgeMemory&) const = default;
 };

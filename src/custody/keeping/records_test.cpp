@@ -76,6 +76,7 @@ TEST(Records, SurviveEncoding) {
   memory.announcements.at_admission = {{kOrigin, 17}};
   memory.announcements.admissions_seen = 2;
   memory.ages.emptied_at = 2h;
+  memory.ages.doubted_at = 3h;
   expect_to_parse_as(encode_record(memory), memory);
   expect_to_parse_as(encode_record(Memory{}), Memory{});
 }

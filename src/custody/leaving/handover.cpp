@@ -92,9 +92,10 @@ bool Handover::may_get_orphans_from(MemberId peer, Instant now) const {
          !context_.roster->find(peer)->suspended && has_told_of_orphans(peer);
 }
 
-// Only a recovery leaves its orphans with others alone, and after the retention they would be set aside.
+// Only a disk that goes back leaves its orphans with others alone. After the retention they would be set
+// aside.
 std::vector<MemberId> Handover::absent_holders(Instant now) const {
-  if (ages_.has_first_disk() || !ages_.has_short_memory()) return {};
+  if (!ages_.may_have_gone_back()) return {};
   std::vector<MemberId> peers = context_.awaited;
   std::erase_if(peers, [&](MemberId peer) {
     const bool was_heard = notes_.of(peer).echo.epoch == keeper_.latest().own.epoch;

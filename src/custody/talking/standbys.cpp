@@ -52,9 +52,11 @@ void Standbys::fill_in(Note& note, MemberId peer) const {
   const bool still_holds =
       era == quorum::era_of(notes_.of(peer).pulse.epoch) && !member->other_addresses.empty();
   const bool has_no_batches = candidacy.posture == Posture::kStandingBy;
-  note.has_standby = is_waiting && candidacy.is_fit;
+  note.has_standby = is_waiting && candidacy.is_fit && level_of(peer) >= context_.roster->feature_level;
   note.has_orphans |= !has_no_batches && (is_waiting || still_holds);
-  note.is_standby_clear = has_no_batches && still_holds && candidacy.feature_level > 0;
+  // Of several other sites, one cannot speak for the rest.
+  note.is_standby_clear =
+      has_no_batches && still_holds && candidacy.feature_level > 0 && member->other_addresses.size() == 1;
   note.standby_level = level_of(peer).value_or(0);
 }
 

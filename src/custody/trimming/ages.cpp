@@ -29,6 +29,11 @@ void Ages::on_recovered(Instant now) {
   memory.recovered_at = memory.uptime = std::max(memory.uptime, Duration{1});
 }
 
+void Ages::on_doubted(Instant now) {
+  AgeMemory& memory = memory_.change(now);
+  memory.doubted_at = memory.uptime = std::max(memory.uptime, Duration{1});
+}
+
 void Ages::on_end(MemberId origin, std::uint64_t height) {
   const std::vector<Snapshot>& snapshots = memory_.latest().snapshots;
   if (snapshots.empty() || snapshots.back().height_of(origin) <= height) return;
@@ -72,6 +77,12 @@ bool Ages::has_first_disk() const {
 
 bool Ages::has_short_memory() const {
   return memory_.latest().uptime - memory_.latest().recovered_at < context_.roster->retention;
+}
+
+bool Ages::may_have_gone_back() const {
+  const AgeMemory& memory = memory_.latest();
+  const Duration last = std::max(memory.recovered_at, memory.doubted_at);
+  return last > Duration{} && memory.uptime - last < context_.roster->retention;
 }
 
 // A node that was merely away keeps what it fetches for the retention, for readers that have yet to see it.

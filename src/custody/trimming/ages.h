@@ -16,6 +16,8 @@ class Ages {
   // The stream ends at this height now. Whatever comes after it is new, even at a height that it once had.
   void on_end(MemberId origin, std::uint64_t height);
   void on_recovered(Instant now);
+  // It has started on a disk that may be a copy, as after any reboot.
+  void on_doubted(Instant now);
   // A weak quorum of the voters has held the stream up to this height for the retention.
   void on_voters_word(MemberId origin, std::uint64_t height) { by_voters_[origin] = height; }
 
@@ -34,6 +36,8 @@ class Ages {
   bool has_first_disk() const;
   // Whether the node is new or has recovered within the retention.
   bool has_short_memory() const;
+  // Within the retention, it may have lost blocks of its own.
+  bool may_have_gone_back() const;
 
  private:
   // It was filled from the peers within the retention.
