@@ -14,12 +14,12 @@ The second is why the first was hard: whatever makes a reader wait also lets its
 **A reader keeps the moment of its making, and every call is placed at that moment or before it.**
 
 - Its first call stands for that moment. A node that is in touch answers from its own commit point, and no clock has a say. The libraries withdraw that call if it is unanswered when the constructor returns, since it may still be on its way.
-- Each later call names the moment twice: by its age on a steady clock, and by its wall time (`waited_ms`, `made_at_ms`). So does `tail`, if its start has taken over 100 ms.
-- A node that cannot answer from its own knowledge asks the voters in the same two ways (`engine/hindsight.h`). The node and each voter take the earlier of the two.
-- If too few remember, the reader gets its node's own place of that moment. If there is none, it is refused for good.
+- Each later call names the moment twice: by its age on a steady clock, and by its wall time (`waited_ms`, `made_at_ms`). So does `tail` if its node did not answer at first, and after a start that was merely slow it names the age.
+- A node that cannot answer from its own knowledge asks the voters in the same two ways (`engine/hindsight.h`). Each voter takes the earlier of the two.
+- If too few remember, the reader gets its node's own place of that moment. If the node has started since, that is its place at the start, provided that the block before it is stamped earlier than the moment. Otherwise the reader is refused for good.
 - A recalled place no longer rises to a floor. A reader whose new batches were trimmed while it waited is told.
 - A client that sends no `waited_ms` would lose batches by waiting. A node that is cut off refuses it, and names the upgrade.
-- After a pause of over a lease, a node counts as out of touch for one exchange, since what it hears first has waited in its socket.
+- After a pause of over a lease, a node counts as out of touch for one exchange, since what it hears first has waited in its socket. So may a first call have. That counts from its wall time, or else from the pause's beginning.
 
 ## Why it misses nothing
 
@@ -31,6 +31,7 @@ A batch that is saved after the moment M commits after M. So it is enough that t
 4. By wall time, it does so unless the reader's clock was ahead of that voter's at M. Nothing that happens at the reader or its node after M changes that number.
 
 The voter takes the earlier, so a batch is missed only if 3 and 4 fail together, and then only within the smaller of the pause and the clock's lead.
+A node's place at its start is right if the node was down from M until then. It is wrong only if the node ran after M unreached, and it and most voters restarted, and the origin's clock was behind as well.
 
 ## Why nothing that answers can do better
 
@@ -50,15 +51,28 @@ All three measured a span, which a pause shortens. A wall time that was read at 
 
 A wrong guess on the way: a voter whose commit point was 1 took the stream for one that had never had a batch. But that point is 1 for an instant after every start, so late readers got whole histories. It now needs to have caught up.
 
+## What a tester of this fix found
+
+Release 0.6.0 served all of these rightly. Each was shown on real processes, and its script now passes.
+
+| how it showed | cause | cure |
+| --- | --- | --- |
+| A first call waited for 8 s at a paused node, and missed all that was saved meanwhile. | The node had the voters recall the moment at which it read the call. | The pause counts, as above. |
+| At a starting node of 0.6.0, a reader missed batches. | The library withdrew the first call, and that node counted from the second. | It withdraws none at an older node that answers. |
+| A reader that started with a new network was refused in half of the runs, and with a restarted one always. | No voter remembered a time before its own start. | A founder knows that its streams were empty. A restarted node gives its place at the start. |
+| At a member that is no voter, beside voters of 0.6.0, it was refused. | Only voters kept a timeline. | All do. |
+| `tail` at 120 ms from a healthy node got the whole history, if its clock was an hour behind or the node's ahead. | Its slow start counted as a failure, and the node turned its own clock into an age. | A slow start names only its age, and only the voters' clocks judge a wall time. |
+
 ## Tests
 
 `AReaderThatKeepsTime.…`, `ANewReader.ThatKeepsNoTimeIsRefusedAtANodeThatIsCutOff`, `Client.TakesForNewAlsoWhatCameBeforeItsNodeAnswered`, and `test_from_new_it_misses_nothing_though_it_is_made_while_its_node_is_down`.
 
 ## Cost
 
-- A reader that waits while most voters restart, as when it starts before a whole network that has batches, gets `FAILED_PRECONDITION`. A consumer that exists is not affected.
+- A reader that waits while its node and most voters restart gets `FAILED_PRECONDITION`, if that node has lost its disk, or had a new batch before it stopped. A consumer that exists is not affected.
 - So does a client of 0.6.0 at a node that is cut off, or in the first half second after a long pause. At such a node a newer reader has no cursor, and no tentative batches, until the node is back in touch.
 - A reader that has had to wait gets older batches by as much as its wall clock, or its node's, is behind the voters'. In a busy stream it also gets up to a quarter of its wait more.
+- Members that do not vote keep a timeline too, of up to 256 kB. A constructor whose node is silent takes up to a second more.
 - Two fields in the request, and one in the question to the voters.
 
 ## What is left
@@ -66,4 +80,5 @@ A wrong guess on the way: a voter whose commit point was 1 took the stream for o
 - The two faults together, as above.
 - A node of 0.6.0 ignores the new fields, and a client of 0.6.0 sends none. Either way, a reader whose node is down misses batches as before: nothing tells that node that a call is not the first.
 - Voters of 0.6.0 go by the age alone, so a paused machine is enough there. A node that is cut off does not count them, so its reader gets old batches as before.
+- If most voters restart while it waits, a reader gets all that its node had missed.
 - For a lease after it is cut off, a node takes itself for in touch, and so it does after a shorter pause. Its reader gets the batches of those seconds.

@@ -40,8 +40,22 @@ absl::StatusCode code_of(const v1::StreamFault& fault) {
 void tell_of(const Making& making, v1::SubscribeRequest& request) {
   using std::chrono::milliseconds;
   const milliseconds waited = std::chrono::ceil<milliseconds>(Instant::clock::now() - making.at);
-  request.set_waited_ms(static_cast<std::uint32_t>(std::clamp<std::int64_t>(waited.count(), 1, UINT32_MAX)));
-  request.set_made_at_ms(ledger::milliseconds_of(std::chrono::floor<milliseconds>(making.time)));
+  if (making.delay != Making::Delay::kNone)
+    request.set_waited_ms(
+        static_cast<std::uint32_t>(std::clamp<std::int64_t>(waited.count(), 1, UINT32_MAX)));
+  if (making.delay != Making::Delay::kSlowStart)
+    request.set_made_at_ms(ledger::milliseconds_of(std::chrono::floor<milliseconds>(making.time)));
+}
+
+// Nodes before 0.7.0 name no network.
+bool is_known_to_keep_no_time(const Node& node) {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + std::min<Duration>(node.timeout(), 1s));
+  v1::GetStatusRequest request;
+  request.set_brief(true);
+  v1::NodeStatus status;
+  return v1::Monitoring::Stub{node.channel()}.GetStatus(&context, request, &status).ok() &&
+         status.network().empty();
 }
 
 }  // namespace
@@ -63,10 +77,12 @@ Subscriber::Subscriber(Node node, v1::SubscribeRequest request, OnFault on_fault
     return response;
   });
   if (first_response_.wait_for(node_.timeout()) == std::future_status::ready) return;
-  // The first call may not have reached the node yet, and would count from when it does.
+  // The first call may not have reached the node yet, and would count from when it does. But an older node
+  // that answers has it, and would count from the next.
+  if (is_known_to_keep_no_time(node_)) return;
   const std::lock_guard lock{mutex_};
-  making_.is_past = true;
-  if (context_ && request_.waited_ms() == 0) context_->TryCancel();
+  making_.delay = Making::Delay::kFailure;
+  if (context_ && (request_.waited_ms() == 0 || request_.made_at_ms() == 0)) context_->TryCancel();
 }
 
 Subscriber::~Subscriber() { cancel(); }
@@ -137,7 +153,8 @@ bool Subscriber::subscribe() {
     const std::lock_guard lock{mutex_};
     if (cancelled_) return false;
     context_ = std::make_unique<grpc::ClientContext>();
-    if (request_.has_waited_ms() && std::exchange(making_.is_past, true)) tell_of(making_, request_);
+    if (request_.has_waited_ms()) tell_of(making_, request_);
+    making_.delay = Making::Delay::kFailure;
   }
   reader_ = v1::Delivery::Stub{node_.channel()}.Subscribe(context_.get(), request_);
   return true;

@@ -12,9 +12,16 @@ namespace tallyrun::client {
 
 // When a reader of new batches was made. The node goes by the clock that says that it was earlier.
 struct Making {
+  // Since then. A clock that is behind gives older batches, so each has a say only where it is needed.
+  enum class Delay {
+    kNone,       // the next call stands for the making
+    kSlowStart,  // the steady clock counts
+    kFailure,    // both do
+  };
+
   Instant at = Instant::clock::now();
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
-  bool is_past = false;  // or else the reader's first call may stand for it, and no clock has a say
+  Delay delay = Delay::kNone;
 };
 
 class Subscriber {

@@ -21,7 +21,7 @@ bool is_starting(custody::State state) { return state == custody::State::kStarti
 engine::NewReader new_reader_of(const v1::SubscribeRequest& request) {
   engine::NewReader reader{.keeps_time = request.has_waited_ms(),
                            .waited = std::chrono::milliseconds{request.waited_ms()}};
-  if (reader.is_late() && request.made_at_ms() > 0)
+  if (request.made_at_ms() > 0)
     reader.made_at = ledger::wall_time(std::min<std::uint64_t>(request.made_at_ms(), INT64_MAX));
   return reader;
 }

@@ -495,6 +495,15 @@ TEST_F(AReaderThatKeepsTime, MissesNothingThoughItsWallClockIsAhead) {
   EXPECT_EQ(place_once_all_is_well(), kOld + 1);
 }
 
+TEST_F(AReaderThatKeepsTime, GetsNothingOldThoughItsNodesWallClockIsAhead) {
+  save_the_old();
+  make();
+  save_the_new();
+  call_again();
+  lost = -1h;
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
 TEST_F(AReaderThatKeepsTime, GetsNothingOldByItsWallClockIfItsFirstCallIsAnswered) {
   ahead = -1h;
   save_the_old();
@@ -517,8 +526,45 @@ TEST_F(AReaderThatKeepsTime, GetsAllOfAMemberThatHasJoinedSince) {
   EXPECT_EQ(opened.value().cursor.of(member_at(4)).next, 1);
 }
 
-TEST_F(AReaderThatKeepsTime, IsRefusedIfNobodyRemembersItsMaking) {
+TEST_F(AReaderThatKeepsTime, MissesNothingThoughItsFirstCallHasWaitedAtAPausedNode) {
+  std::unique_ptr<engine::Engine> paused = std::move(network.node(0).engine);
+  save_the_old();
+  make();
+  save_the_new();
+  network.node(0).engine = std::move(paused);
+  request.clear_made_at_ms();
+  Opening without_a_time = Opening::of(request, {}).value();
+  ledger::Cursor begins;
+  const auto on_open = [&](auto it) { begins = it.value().cursor; };
+  ASSERT_FALSE(without_a_time.open(network[0], on_open, network.now));
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+  ASSERT_TRUE(network.run_until([&] { return without_a_time.open(network[0], on_open, network.now); }));
+  EXPECT_EQ(begins.of(member_at(1)).next, 1);
+}
+
+TEST_F(AReaderThatKeepsTime, GetsJustTheNewIfItIsMadeWhileAllAreDown) {
+  save_the_old();
+  for (const std::size_t index : {0, 1, 2, 3}) network.stop(index);
+  make();
+  network.run(5s);
+  network.start_all();
+  save_the_new();
+  call_again();
+  EXPECT_EQ(place_once_all_is_well(), kOld + 1);
+}
+
+TEST_F(AReaderThatKeepsTime, IsRefusedIfAllHaveRestartedSinceANewBatch) {
+  save_the_old();
+  make();
+  save_the_new();
+  for (const std::size_t index : {0, 1, 2, 3}) restart(index);
+  call_again();
+  EXPECT_TRUE(absl::IsFailedPrecondition(answer())) << opened.status();
+}
+
+TEST_F(AReaderThatKeepsTime, IsRefusedIfNobodyRemembersItsMakingAndItsNodeHasLostItsCopy) {
   be_made_while_the_node_is_down();
+  network.wipe(0);
   for (const std::size_t index : {0, 1, 2, 3}) restart(index);
   call_again();
   EXPECT_TRUE(absl::IsFailedPrecondition(answer())) << opened.status();
@@ -544,6 +590,17 @@ TEST_F(AReaderThatKeepsTime, NeedNotIfItsConsumerExists) {
   for (const std::size_t index : {0, 1, 2, 3}) restart(index);
   request.set_consumer("books");
   call_again();
+  EXPECT_EQ(place_once_all_is_well(), 1);
+}
+
+TEST_F(ANewReader, ThatIsOlderThanItsNetworkGetsAll) {
+  for (const std::size_t index : {0, 1, 2, 3}) network.start(index);
+  network.save(1, 1, "new");
+  network.run(3s);
+  v1::SubscribeRequest request;
+  request.set_start(v1::SubscribeRequest::START_NEW);
+  request.set_waited_ms(60'000);
+  opening = Opening::of(request, {}).value();
   EXPECT_EQ(place_once_all_is_well(), 1);
 }
 

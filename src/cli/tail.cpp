@@ -23,9 +23,6 @@
 namespace tallyrun::cli {
 namespace {
 
-// Of the time from the command to its first call. Whoever has given the command cannot see when that is made.
-constexpr Duration kStartMax = 100ms;
-
 struct Options {
   Target target;
   std::vector<std::string> origins;
@@ -264,6 +261,14 @@ absl::Status replay_archive(const Options& options, ledger::WallTime time) {
   return outcome;
 }
 
+// Whoever has given the command cannot see when its first subscription is made.
+client::Making::Delay delay_of(Duration start, bool has_failed) {
+  constexpr Duration kBesideTheNode = 100ms, kAcrossTheWorld = 3s;
+  using Delay = client::Making::Delay;
+  if (has_failed || start > kAcrossTheWorld) return Delay::kFailure;
+  return start > kBesideTheNode ? Delay::kSlowStart : Delay::kNone;
+}
+
 absl::Status run_tail(const Options& options) {
   std::signal(SIGXFSZ, SIG_IGN);
   stop_between_writes(stdout);
@@ -276,9 +281,10 @@ absl::Status run_tail(const Options& options) {
   client::Making making;
   const absl::StatusOr<client::Node> node = options.target.connect();
   TALLYRUN_TRY(node);
+  const bool has_failed = options.from == "new" && !node->status(/*brief=*/true).ok();
   const absl::StatusOr<v1::NodeStatus> status = await_names(options, *node);
   TALLYRUN_TRY(status);
-  making.is_past = Instant::clock::now() - making.at > kStartMax;
+  making.delay = delay_of(Instant::clock::now() - making.at, has_failed);
   if (options.ordered) return follow_order(options, *status, *node);
   absl::StatusOr<v1::SubscribeRequest> request = request_for(options, *status);
   TALLYRUN_TRY(request);

@@ -5,7 +5,7 @@
 namespace tallyrun::engine {
 
 void Gate::poll(Instant now) {
-  if (has_been_paused(now)) fresh_from_ = now + context_.periods.exchange();
+  if (has_been_paused(now)) paused_at_ = polled_at_, fresh_from_ = now + context_.periods.exchange();
   polled_at_ = now;
   if (std::exchange(epoch_, catch_up_.epoch()) != catch_up_.epoch()) {
     goals_ = {};
@@ -122,6 +122,12 @@ bool Gate::has_been_paused(Instant now) const {
   return polled_at_ != kLongAgo && now - polled_at_ > context_.periods.lease();
 }
 
+// Zero unless that has only just ended.
+Duration Gate::since_pause_began(Instant now) const {
+  if (has_been_paused(now)) return now - polled_at_;
+  return now < fresh_from_ ? now - paused_at_ : Duration::zero();
+}
+
 bool Gate::can_commit_without_us(MemberId origin) const {
   return service_.failover().has_other_address() ||
          (origin != context_.self && context_.other_voters.size() >= context_.roster->commit_quorum());
@@ -202,17 +208,19 @@ std::optional<ledger::Position> Gate::find_new(MemberId origin, NewSearch& searc
 
 // It ends at once if the node is up to date.
 std::optional<ledger::Position> Gate::begin_search(MemberId origin, NewSearch& search, Instant now) const {
-  if (!search.moment) search.moment = hindsight_.making_of(search.reader, now);
+  if (!search.moment)
+    search.moment =
+        hindsight_.making_of(search.reader, search.reader.keeps_time ? since_pause_began(now) : 0s, now);
   const std::optional<Height> report = is_in_touch(now) ? reported(origin) : std::nullopt;
   // Just after a cut the voters' words may lag their notes. A reader that cannot wait then gets a little
   // more.
   search.was_cut_off = !report && caught_up_.contains(origin) && can_commit_without_us(origin) &&
                        (search.reader.keeps_time || !is_in_touch(now));
-  // The reader has called before, or the node has only now learned of the stream.
+  // The reader has called before, its call has waited, or the node has only now learned of the stream.
   if (search.moment->at < now) {
     search.was_behind = may_lack_the_past(origin);
     search.last_old_block = report;
-    search.first_end = {std::max(hindsight_.remembered(origin, search.moment->at), ledger::kFirstSequence)};
+    search.first_end = {std::max(hindsight_.remembered(origin, *search.moment, now), ledger::kFirstSequence)};
     search.recall = hindsight_.recall(origin, *search.moment);
     return std::nullopt;
   }
@@ -247,18 +255,22 @@ std::optional<ledger::Position> Gate::look_back(MemberId origin, NewSearch& sear
   const std::optional<ledger::Sequence> recalled =
       hindsight_.outcome(*search.recall, origin, /*needs_both_clocks=*/search.was_cut_off, now);
   if (!recalled) return std::nullopt;
-  if (recalled == 0 && !knows_where_it_stood(origin, search)) {
+  const ledger::Sequence known = *recalled > 0 ? *recalled : own_place(origin, search, now);
+  if (known == 0) {
     search.failure = NewSearch::Failure::kForgotten;
     return std::nullopt;
   }
   search.is_recalled = true;
-  return *recalled > least.next ? ledger::Position{std::min(*recalled, reported_next)} : least;
+  return known > least.next ? ledger::Position{std::min(known, reported_next)} : least;
 }
 
-// From the end of a lost copy on, the whole history would be new.
-bool Gate::knows_where_it_stood(MemberId origin, const NewSearch& search) const {
-  if (!search.reader.is_late()) return !search.was_behind || !parts_.standings.has_gone_back();
-  return !parts_.standings.has_gone_back() && hindsight_.remembered(origin, search.moment->at) > 0;
+// At least so far had this node got when the reader was made. Zero if it cannot say: from the end of a lost
+// copy on, the whole history would be new.
+ledger::Sequence Gate::own_place(MemberId origin, const NewSearch& search, Instant now) const {
+  const bool is_late = search.reader.is_late();
+  if (parts_.standings.has_gone_back() && (is_late || search.was_behind)) return 0;
+  if (!is_late || hindsight_.remembered(origin, *search.moment, now) > 0) return ledger::kFirstSequence;
+  return hindsight_.before_start(origin, *search.moment, now);
 }
 
 std::optional<ledger::Position> Gate::reported_end(MemberId origin, std::optional<Height>& last_old,

@@ -35,6 +35,7 @@ class Gate {
 
   bool is_in_touch(Instant now) const;
   bool has_been_paused(Instant now) const;
+  Duration since_pause_began(Instant now) const;
   bool can_commit_without_us(MemberId origin) const;
   bool has_empty_or_old_disk() const;
   bool may_lack_the_past(MemberId origin) const;
@@ -48,7 +49,7 @@ class Gate {
   std::optional<ledger::Position> begin_search(MemberId origin, NewSearch& search, Instant now) const;
   std::optional<ledger::Position> look_back(MemberId origin, NewSearch& search,
                                             ledger::Sequence reported_next, Instant now) const;
-  bool knows_where_it_stood(MemberId origin, const NewSearch& search) const;
+  ledger::Sequence own_place(MemberId origin, const NewSearch& search, Instant now) const;
   std::optional<ledger::Position> reported_end(MemberId origin, std::optional<Height>& last_old,
                                                Instant now) const;
   ledger::Position present_end(MemberId origin, Instant now) const;
@@ -65,7 +66,7 @@ class Gate {
   std::set<MemberId> caught_up_;  // at some time in this epoch
   quorum::Epoch epoch_ = 0;
   Instant look_at_ = kLongAgo, alone_at_ = kLongAgo, out_of_touch_at_ = kLongAgo;
-  Instant polled_at_ = kLongAgo, fresh_from_ = kLongAgo;
+  Instant polled_at_ = kLongAgo, paused_at_ = kLongAgo, fresh_from_ = kLongAgo;
 };
 
 }  // namespace tallyrun::engine

@@ -28,13 +28,14 @@ void Hindsight::tick(Instant now) {
 
 void Hindsight::record(MemberId origin, Instant now) {
   constexpr std::size_t kMomentsOfAll = 16384, kMomentsMin = 16, kMomentsMax = 256;
-  if (!context_.is_voter(context_.self) || parts_.standings.may_lag(origin)) return;
+  if (began_with_.of(origin) == 0) began_with_[origin] = parts_.commits.record().of(origin).next_sequence;
+  if (parts_.standings.may_lag(origin)) return;
   const ledger::Sequence next = parts_.commits.point(origin).next_sequence;
   const std::size_t moments_max = std::clamp(kMomentsOfAll / context_.id_limit, kMomentsMin, kMomentsMax);
   Timeline& timeline = timelines_[origin];
-  // A stream that has no batch has never had one, also before its origin was a member.
+  // A stream that has no batch has never had one, also before its origin was a member or the network founded.
   if (next == ledger::kFirstSequence && timeline.at(now - kAgeMax) == 0 &&
-      parts_.standings.catch_up().has_caught_up(origin) &&
+      (parts_.is_first_start || parts_.standings.catch_up().has_caught_up(origin)) &&
       parts_.commits.voting().synced(origin).tip.next_sequence == next)
     (timeline = {}).record(next, moments_max, now - 2 * kAgeMax);
   timeline.record(next, moments_max, now);
@@ -85,10 +86,30 @@ Duration Hindsight::longer_of(Duration age, std::optional<ledger::WallTime> sinc
   return std::max<Duration>(age, std::min(time - *since, std::chrono::floor<milliseconds>(kAgeMax)));
 }
 
-Moment Hindsight::making_of(const NewReader& reader, Instant now) const {
-  const Duration age = longer_of(std::min(reader.waited, kAgeMax), reader.made_at);
+// A call may have waited in the socket for all of a pause. Only then has a wall clock a say in a first one.
+Moment Hindsight::making_of(const NewReader& reader, Duration paused, Instant now) const {
+  const Duration waited = std::min(reader.waited, kAgeMax);
+  if (reader.is_late() && reader.made_at) return {now - waited, *reader.made_at};
+  const Duration age = reader.made_at ? std::min(longer_of(0s, reader.made_at), paused) : waited + paused;
   const auto time = std::chrono::floor<std::chrono::milliseconds>(context_.settings.wall_clock() - age);
   return {now - age, std::max(time, ledger::WallTime{})};
+}
+
+ledger::Sequence Hindsight::remembered(MemberId origin, const Moment& moment, Instant now) const {
+  return timelines_.of(origin).at(now - longer_of(now - moment.at, moment.time));
+}
+
+// The node may have run more than once since that moment, so its start alone proves nothing.
+ledger::Sequence Hindsight::before_start(MemberId origin, const Moment& moment, Instant now) const {
+  const ledger::Sequence next = began_with_.of(origin);
+  if (next <= ledger::kFirstSequence) return next;
+  const auto last = parts_.archive->read_batches(origin, next - 1, 1);
+  const Duration age = longer_of(now - moment.at, moment.time);
+  const auto time = std::chrono::floor<std::chrono::milliseconds>(context_.settings.wall_clock() - age);
+  const bool is_older = absl::IsOutOfRange(last.status())
+                            ? age < context_.roster->retention
+                            : last.ok() && !last->empty() && last->front().header.stamp.time < time;
+  return is_older ? next : 0;
 }
 
 // Readers that come together share one.

@@ -40,9 +40,11 @@ class Hindsight {
   std::optional<ledger::Sequence> outcome(const Recall& recall, MemberId origin, bool needs_both_clocks,
                                           Instant now) const;
   // What this node remembers itself, or zero.
-  ledger::Sequence remembered(MemberId origin, Instant then) const { return timelines_.of(origin).at(then); }
-  // The earlier of the two moments that the reader's clocks give.
-  Moment making_of(const NewReader& reader, Instant now) const;
+  ledger::Sequence remembered(MemberId origin, const Moment& moment, Instant now) const;
+  // Where the stream stood at this node's start, if all before that is older than the moment. Or zero.
+  ledger::Sequence before_start(MemberId origin, const Moment& moment, Instant now) const;
+  // When the reader was made. The node has just stood still for `paused`.
+  Moment making_of(const NewReader& reader, Duration paused, Instant now) const;
 
  private:
   void record(MemberId origin, Instant now);
@@ -53,6 +55,7 @@ class Hindsight {
   Parts& parts_;
   const custody::Context& context_;
   MemberMap<Timeline> timelines_;
+  MemberMap<ledger::Sequence> began_with_;
   std::list<std::shared_ptr<Recall>> recalls_;  // the oldest first
   std::uint64_t tickets_ = 0;
 };

@@ -2,15 +2,17 @@ import itertools
 import threading
 import time
 from concurrent import futures
+from contextlib import suppress
 from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional
 
 import grpc
 
-from .errors import CursorError, StreamFault, reason_of
+from .errors import CursorError, Error, StreamFault, reason_of
 from .node import RECONNECT_SECONDS, Cursor, Node, Position, cursor_from_message, cursor_to_message
 from .process import check_own, is_inherited, own
 from .v1 import delivery_pb2
 from .v1.delivery_pb2 import SubscribeRequest
+from .v1.monitoring_pb2 import GetStatusRequest
 
 # The node's own verdicts. Whatever else ends a call is an accident of the connection.
 _FINAL = {
@@ -108,10 +110,10 @@ class Subscriber:
         own(self)
         self._responses = self._follow()
         self._opening: futures.Future[list[Any]] = futures.Future()  # what was read before the first `next`
-        self._made_ns, self._made_at_ms = time.monotonic_ns(), time.time_ns() // 1_000_000
+        self._made_ns = time.monotonic_ns()
         self._is_late = False  # or else the first call stands for the making, and no clock has a say
         if self._request.start == SubscribeRequest.START_NEW:
-            self._request.waited_ms = 0
+            self._request.waited_ms, self._request.made_at_ms = 0, time.time_ns() // 1_000_000
             threading.Thread(target=self._open, name="tallyrun-subscriber", daemon=True).start()
         else:
             self._opening.set_result([])
@@ -157,6 +159,11 @@ class Subscriber:
         if futures.wait([self._opening], self._node.timeout).done:
             return
         # The first call may not have reached the node yet, and would count from when it does.
+        # But an older node that answers has it, and would count from the next. Those name no network.
+        with suppress(grpc.RpcError, Error, ValueError):  # the last, if the node is closed
+            status = self._node.monitoring.GetStatus(GetStatusRequest(brief=True), timeout=min(self._node.timeout, 1))
+            if not status.network:
+                return
         with self._lock:
             self._is_late = True
             if self._call and self._request.waited_ms == 0:
@@ -196,7 +203,6 @@ class Subscriber:
                 return None
             if self._is_late and self._request.HasField("waited_ms"):
                 self._request.waited_ms = min((time.monotonic_ns() - self._made_ns) // 1_000_000 + 1, 2**32 - 1)
-                self._request.made_at_ms = self._made_at_ms
             self._is_late = True
             self._call = self._node.delivery.Subscribe(self._request)
             return self._call
