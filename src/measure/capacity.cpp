@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/trial.h"
+
 namespace tallyrun::measure {
 namespace {
 
@@ -273,7 +275,7 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
   const bool is_past_limit =
       is_risky && rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
-  const double seconds = std::min(to_seconds(sample.span), kStepSecondsMax);
+  const double seconds = std::min(to_seconds(sample.span + scaled(sample.passed_over, TRIAL("PO", 1))), kStepSecondsMax);
   if (used < rate_ * (1 - unused_max)) return drift_back(seconds, now);
 
   rate_ = std::min(rate_ * (1 + growth(to_seconds(tuning.reaction)) * seconds), kUnlimited);

@@ -2,6 +2,8 @@
 
 #include "multicast/members/hubs.h"
 
+#include "base/trial.h"
+
 namespace tallyrun::multicast {
 namespace {
 
@@ -77,6 +79,11 @@ void Atlas::on_plan(bool is_full, Instant now) {
   for (const Peer& peer : context_.peers) {
     if (peer.id == context_.self() || context_.is_live(peer, now)) asked_.members.push_back(peer.id);
   }
+  asked_.waits.clear();
+  for (const MemberId id : asked_.members) {
+    const Duration step = timing.trips(1, 10);
+    asked_.waits.push_back(TRIAL("FP", 0) ? timing.wait_unusual(id == context_.self() ? context_.report.lateness : context_.peer(id).report.lateness) / step * step : 0s);
+  }
   is_ahead_ = std::ranges::any_of(asked_.members, [&](MemberId id) { return page(id).serves_us_first; });
   if (solved_ == asked_ || now - solved_at_ < kHeartbeatsPerSolution * timing.heartbeat) return;
   solved_at_ = now;
@@ -99,6 +106,7 @@ std::optional<Geography> Atlas::geography_of(const std::vector<MemberId>& member
     for (const MemberId other : members)
       row.push_back(std::min(round_trips[index_of(other)] * Distances::kUnit / 2, context_.timing.one_way()));
     if (reader == context_.self()) geography.from_relay = row;
+    for (std::size_t i = 0; i < row.size(); ++i) row[i] += scaled(asked_.waits[i], TRIAL("FP", 0));
     uplinks += uplink_of(reader);
   }
   if (geography.quorum == 0 || geography.voters.size() < geography.quorum) return std::nullopt;

@@ -35,6 +35,7 @@ class Atlas {
   struct Question {
     std::vector<MemberId> members;  // the live ones
     bool has_queues = false;
+    std::vector<Duration> waits;
 
     bool operator==(const Question&) const = default;
   };

@@ -177,7 +177,11 @@ void Links::poll(Instant now) {
   uplink_gauge_.give_up_on_dropped(probe_peer_round_trip_ + context_.timing.reordering(), now);
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     judge_buffer(*sample, now);
-    if (!leave_out_stalls(*sample, now)) continue;
+    if (!leave_out_stalls(*sample, now)) {
+      passed_over_ += sample->span + sample->time_lost;
+      continue;
+    }
+    sample->passed_over = std::exchange(passed_over_, 0s);
     sample->all_paths = std::exchange(uplink_losses_, {});
     // We send this far ahead on purpose, so that much of a queue says nothing of the link.
     sample->queue -= std::min(sample->queue, context_.timing.host.uplink_slack);

@@ -86,7 +86,7 @@ class Links {
   Instant blind_until_ = kLongAgo, unbroken_at_ = kLongAgo;
 
   LinkReport figures_;
-  Duration downlink_queue_{};
+  Duration downlink_queue_{}, passed_over_{};
   Counters counted_;
   // The rarer an event, the longer it is averaged. What repairs take of the uplink must show soon.
   measure::Meter sent_{1s}, received_{1s}, reserved_{500ms}, datagrams_{5s}, lost_{5s}, overtaken_{5s};
