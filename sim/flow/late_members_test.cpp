@@ -16,6 +16,11 @@ class LateMembers : public testing::Test {
   Record play_with(scenario::Stalls stalls) {
     return play(network, {.threads = 2, .stalls = stalls, .late = late, .reads_committed = true});
   }
+  // As a part of the truth.
+  double uplink_seen(const Record& record, std::size_t site, Duration time) const {
+    return record.sites[site].samples[record.sample_at(time)].claims.value().self.uplink /
+           network.sites[site].uplink;
+  }
 
   std::set<std::size_t> late{0, 6};
   scenario::Scenario network = scenario::parse(R"(
@@ -50,21 +55,27 @@ TEST_F(LateMembers, MakeUpForTheTimeInWhichTheyCouldAdmitNothing) {
   EXPECT_GT(figures["worst_origin_share"].get<double>() / figures["share_of_optimum"].get<double>(), 0.92);
 }
 
+TEST_F(LateMembers, UseTheirUplinksAgainSoonAfterADip) {
+  network.events = {{.action = scenario::Action::kSetLink,
+                     .begin = 3s,
+                     .end = 7s,
+                     .sites = {0},
+                     .uplink = Rate::megabits(5)}};
+  network.measure = 10s;
+  const Record record = play_with({60ms, 100ms});
+  EXPECT_GT(uplink_seen(record, 0, 17s), 0.9);
+}
+
 TEST_F(LateMembers, FindTheirUplinksWhateverWasDeclared) {
   const std::map<std::size_t, double> parts_declared{{0, 0}, {1, 0.1}, {6, 1}, {7, 3}};
   for (const auto& [site, part] : parts_declared) {
     late.insert(site);
     network.sites[site].declared_uplink = network.sites[site].uplink * part;
   }
-  network.warmup = 40s;
+  network.warmup = 20s;
   const Record record = play_with({50ms, 100ms});
-  for (const auto& [site, part] : parts_declared) {
-    const std::vector<Sample>& samples = record.sites[site].samples;
-    EXPECT_NEAR(
-        samples[record.sample_at(network.warmup)].claims.value().self.uplink / network.sites[site].uplink, 1,
-        0.2)
-        << part;
-  }
+  for (const auto& [site, part] : parts_declared)
+    EXPECT_NEAR(uplink_seen(record, site, network.warmup), 1, 0.2) << part;
   EXPECT_LT(score(record)["p99_ms"], 2 * to_milliseconds(network.round_trip_max()));
 }
 

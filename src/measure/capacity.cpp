@@ -3,8 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace tallyrun::measure {
 namespace {
 
@@ -275,7 +273,10 @@ void Capacity::climb(const LinkSample& sample, const Tuning& tuning, Instant now
   const bool is_past_limit =
       is_risky && rate_ > measured_ && now - congested_at_ < kLimitMemory && now - fell_at_ > kLimitMemory;
   const double unused_max = (1 - tuning.use_to_climb) / (is_past_limit ? kStrictness : 1);
-  const double seconds = std::min(to_seconds(sample.span + scaled(sample.passed_over, TRIAL("PO", 1))), kStepSecondsMax);
+  // A late host sees a queue later, so near a known limit it climbs only for the time that it has watched.
+  const bool has_room = rate_ < fell_from_ || congested_at_ == kLongAgo;
+  const double seconds =
+      std::min(to_seconds(sample.span + (has_room ? sample.passed_over : 0s)), kStepSecondsMax);
   if (used < rate_ * (1 - unused_max)) return drift_back(seconds, now);
 
   rate_ = std::min(rate_ * (1 + growth(to_seconds(tuning.reaction)) * seconds), kUnlimited);

@@ -32,7 +32,7 @@ struct LinkSample {
   double datagrams_lost = 0;
   // Of an uplink, those two count only the probe peers' paths. This is far more, but up to a heartbeat older.
   Losses all_paths;
-  Duration time_lost{};  // in which a late host left its uplink without work
+  Duration time_lost{};    // in which a late host left its uplink without work
   Duration passed_over{};  // the samples just before this one that were not judged
 
   void append(const LinkSample& next) {

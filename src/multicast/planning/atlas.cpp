@@ -2,8 +2,6 @@
 
 #include "multicast/members/hubs.h"
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -76,13 +74,14 @@ void Atlas::on_plan(bool is_full, Instant now) {
   if (is_full) full_at_ = now;
   asked_.has_queues = now - full_at_ < timing.sanction();
   asked_.members.clear();
-  for (const Peer& peer : context_.peers) {
-    if (peer.id == context_.self() || context_.is_live(peer, now)) asked_.members.push_back(peer.id);
-  }
   asked_.waits.clear();
-  for (const MemberId id : asked_.members) {
-    const Duration step = timing.trips(1, 10);
-    asked_.waits.push_back(TRIAL("FP", 0) ? timing.wait_unusual(id == context_.self() ? context_.report.lateness : context_.peer(id).report.lateness) / step * step : 0s);
+  const Duration step = timing.trips(1, 10);  // or every heartbeat would ask anew
+  for (const Peer& peer : context_.peers) {
+    const bool is_own = peer.id == context_.self();
+    if (!is_own && !context_.is_live(peer, now)) continue;
+    asked_.members.push_back(peer.id);
+    asked_.waits.push_back(timing.wait_unusual((is_own ? context_.report : peer.report).lateness) / step *
+                           step);
   }
   is_ahead_ = std::ranges::any_of(asked_.members, [&](MemberId id) { return page(id).serves_us_first; });
   if (solved_ == asked_ || now - solved_at_ < kHeartbeatsPerSolution * timing.heartbeat) return;
@@ -92,7 +91,8 @@ void Atlas::on_plan(bool is_full, Instant now) {
 }
 
 // Nothing if a member has told none, as one of release 0.5.0, or if no quorum is up.
-std::optional<Geography> Atlas::geography_of(const std::vector<MemberId>& members) const {
+std::optional<Geography> Atlas::geography_of(const Question& question) const {
+  const std::vector<MemberId>& members = question.members;
   Geography geography{.quorum = context_.group.quorum};
   const auto uplink_of = [&](MemberId id) {
     return id == context_.self() ? context_.report.uplink : context_.peer(id).report.uplink;
@@ -106,7 +106,7 @@ std::optional<Geography> Atlas::geography_of(const std::vector<MemberId>& member
     for (const MemberId other : members)
       row.push_back(std::min(round_trips[index_of(other)] * Distances::kUnit / 2, context_.timing.one_way()));
     if (reader == context_.self()) geography.from_relay = row;
-    for (std::size_t i = 0; i < row.size(); ++i) row[i] += scaled(asked_.waits[i], TRIAL("FP", 0));
+    std::ranges::transform(row, question.waits, row.begin(), std::plus{});
     uplinks += uplink_of(reader);
   }
   if (geography.quorum == 0 || geography.voters.size() < geography.quorum) return std::nullopt;
@@ -121,7 +121,7 @@ void Atlas::solve(const Question& question) {
   const Timing& timing = context_.timing;
   const bool has_committee = std::ranges::any_of(context_.peers, &Peer::is_served_first);
   const Duration queue = question.has_queues && !has_committee ? timing.relay_wait_usual() : 0s;
-  const std::optional<Geography> geography = geography_of(question.members);
+  const std::optional<Geography> geography = geography_of(question);
   const Pivots found = geography ? find_pivots(*geography, queue) : Pivots{};
   pivots_.clear();
   for (const std::size_t voter : found.voters) {

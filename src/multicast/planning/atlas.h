@@ -34,8 +34,8 @@ class Atlas {
   };
   struct Question {
     std::vector<MemberId> members;  // the live ones
+    std::vector<Duration> waits;    // of their votes, in a late host
     bool has_queues = false;
-    std::vector<Duration> waits;
 
     bool operator==(const Question&) const = default;
   };
@@ -43,7 +43,7 @@ class Atlas {
   const Page& page(MemberId member) const { return pages_[index_of(member)]; }
   Distances& own() { return pages_[index_of(context_.self())].distances; }
   void measure();
-  std::optional<Geography> geography_of(const std::vector<MemberId>& members) const;
+  std::optional<Geography> geography_of(const Question& question) const;
   void solve(const Question& question);
 
   const Context& context_;

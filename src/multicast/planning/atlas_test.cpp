@@ -72,6 +72,13 @@ TEST_F(AnnsAtlas, IsOfNoUseBesideAMemberThatHasRestartedAndTellsNoRoundTrips) {
   EXPECT_THAT(atlas.pivots(), ElementsAre(kFirstOverseas));
 }
 
+TEST_F(AnnsAtlas, PassesOverAVoterWhoseHostIsLate) {
+  plan();
+  context.peer(kFirstOverseas).report.lateness = 100ms;
+  plan();
+  EXPECT_THAT(atlas.pivots(), ElementsAre(member_at(kAtHome + 1)));
+}
+
 TEST_F(AnnsAtlas, CountsOnlyOnTheLive) {
   plan();
   plan(true, kAtHome);

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace tallyrun::multicast {
 namespace {
 
@@ -115,7 +113,7 @@ void HostController::end_turn(bool has_sent, Instant now) {
   const Duration few_turns = kTurnsPerStore * leeway_.turn;
   pace_.spare_time = std::max(std::min(few_turns, filled), leeway_.gather);
   // Where datagrams get lost, their repair needs all the time that the promise can spare.
-  const Duration affordable = context_.report.sees_loss || (TRIAL("SI", 0) && context_.timing.wait_unusual(leeway_.lateness) > Timing::lateness_usual() && leeway_.turn <= context_.timing.turn_usual()) ? few_turns : context_.timing.trips(1, 14);
+  const Duration affordable = context_.report.sees_loss ? few_turns : context_.timing.trips(1, 14);
   pace_.store_interval = std::min({gathering_worthwhile(context_.group.members.size()), affordable, filled});
 }
 

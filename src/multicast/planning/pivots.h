@@ -12,7 +12,7 @@ namespace tallyrun::multicast {
 // One-way distances among the live members, numbered from zero.
 struct Geography {
   std::vector<Duration> from_relay;
-  std::vector<std::vector<Duration>> to_reader;  // by reader, and then by member
+  std::vector<std::vector<Duration>> to_reader;  // of a vote: by reader, and then by member
   // Relays that a block passes should agree, so all prefer those that come first here.
   std::vector<std::size_t> voters;
   std::size_t quorum = 0;  // at most all of them

@@ -63,8 +63,8 @@ struct Timing {
   Duration turn_usual() const { return std::max(trips(1, 100), kTurnMin); }
   // How late a turn may be without leaving the link idle. Making up for it queues as much in the link.
   Duration uplink_credit() const { return host.turn + 3ms + host.uplink_slack; }
-  // How much longer than elsewhere a datagram may wait at a member that reports this lateness. With more than the
-  // bound, origins would leave much of its uplink idle.
+  // How much longer than elsewhere a datagram may wait at a member that reports this lateness. With more than
+  // the bound, origins would leave much of its uplink idle.
   Duration wait_unusual(Duration peers_lateness) const {
     return std::clamp<Duration>(peers_lateness - lateness_of_hubs - lateness_usual(), 0s, lateness_harmful());
   }
