@@ -30,7 +30,12 @@ class Bottleneck {
     Outcome outcome;
     const auto steps = span / kStep;
     for (int step = 0; step < steps; ++step) {
+      if (stands_still && step % (2 * kStepsOfStall) < kStepsOfStall) {
+        stall();
+        continue;
+      }
       const LinkSample& sample = on_the_way_.emplace_back(carry());
+      on_the_way_.back().passed_over = std::exchange(stalled_, 0s);
       outcome.share += sample.bytes / capacity.bytes_in(kStep) / static_cast<double>(steps);
       outcome.queue_mean += sample.queue / steps;
       outcome.loss_worst = std::max(outcome.loss_worst, sample.loss());
@@ -47,7 +52,8 @@ class Bottleneck {
   Rate capacity = kLink;
   Rate demand = kUnlimited;
   Duration buffer = 50ms;
-  bool polices = false;  // the buffer is a bucket of tokens, and delays nothing
+  bool polices = false;       // the buffer is a bucket of tokens, and delays nothing
+  bool stands_still = false;  // the host, for half of the time
   double loss = 0;
   // The way beyond the link adds from `delay` to `delay + jitter`.
   Duration delay{}, jitter{};
@@ -56,6 +62,13 @@ class Bottleneck {
 
  private:
   static constexpr double kDatagramBytes = 1500;
+  static constexpr int kStepsOfStall = 2;
+
+  void stall() {
+    queued_ = std::max(0.0, queued_ - capacity.bytes_in(kStep));
+    stalled_ += kStep;
+    now_ += kStep;
+  }
 
   LinkSample carry() {
     const double sent = std::min(estimate.rate(), demand).bytes_in(kStep);
@@ -79,7 +92,7 @@ class Bottleneck {
   Random random_{1};
   Instant now_;
   double queued_ = 0;
-  Duration delay_before_{};
+  Duration delay_before_{}, stalled_{};
   std::deque<LinkSample> on_the_way_;
 };
 
@@ -291,6 +304,15 @@ TEST(Capacity, RemembersAPolicersLimitAndStillFollowsItsRise) {
   link.capacity = kLink * 3;
   link.run(25s);
   EXPECT_GT(link.run(10s).share, 0.95);
+}
+
+TEST(Capacity, IsFoundByALateHostThatSendsOnlyHalfOfItsRate) {
+  for (const Rate hint : {Rate{}, kLink / 10}) {
+    Bottleneck link{hint};
+    link.stands_still = true;
+    link.run(8s);
+    EXPECT_GT(link.estimate.steady(), kLink * 0.9);
+  }
 }
 
 TEST(Capacity, KeepsItsPartBesideAQueueThatNeverDrains) {
