@@ -25,4 +25,8 @@ An outside test of that fix found one more kind: a standby whose release cannot 
 
 **Fix.** The size comes from one measurement of the origin log's disk, which counts the replicas only if they are on it.
 
-**Test.** `SecondNode.LeavesThePlaceToAFirstWhoseStoresWereMeasuredAtDifferentTimes`.
+An outside test then found the same on a slow disk of 200 MB, where the manifests and carried files took 17 MB. They passed for an eighth, since that was reckoned of what the replicas had left. It is now an eighth of the disk.
+
+**Tests.** `AFirstNodesDisk.…`.
+
+**What is left.** The node's own files besides its blocks still count as other programs'. So orphans, or manifests on a yet smaller disk, can make up that eighth.

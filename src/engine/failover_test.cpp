@@ -318,28 +318,47 @@ TEST_F(SecondNode, LeavesThePlaceToAFirstWhoseOwnLogHasFilledItsDisk) {
   EXPECT_EQ(network.state(kSecond), State::kStandby);
 }
 
-TEST_F(SecondNode, LeavesThePlaceToAFirstWhoseStoresWereMeasuredAtDifferentTimes) {
-  network.stop(kFirst);
-  network.node(kFirst).disk.set_capacity(16 << 20);
-  network.start(kFirst);
-  ASSERT_TRUE(network.run_until_serving(kFirst));
+class AFirstNodesDisk : public SecondNode {
+ protected:
+  void SetUp() override {
+    SecondNode::SetUp();
+    network.stop(kFirst);
+    first.disk.set_capacity(16 << 20);
+    network.start(kFirst);
+    ASSERT_TRUE(network.run_until_serving(kFirst));
+  }
+  void grow_replicas(std::uint64_t blocks) {
+    for (std::uint64_t count = 1; count <= blocks; ++count) network.save(1, count, std::string(100'000, 'x'));
+    ASSERT_TRUE(network.run_until([&] { return network.status(kFirst).replica_bytes > blocks * 100'000; }));
+  }
+  void expect_to_stay_when_full() {
+    start_second();
+    for (const std::size_t bytes : {100'000, 1000, 1}) {
+      network.run(3s);  // after a refusal it tries nothing for a while
+      while (!network.refusal(kFirst, network.batch(0, ++number, std::string(bytes, 'x')))) continue;
+    }
+    network.run(20s);
+    EXPECT_EQ(network.state(kFirst), State::kDiskFull);
+  }
+
   TestNetwork::Node& first = network.node(kFirst);
+};
+
+TEST_F(AFirstNodesDisk, WhoseStoresWereMeasuredAtDifferentTimesIsNotTakenForCrowded) {
   first.slow_executor = custody::upkeep_of(store::Store::kOrigin);
   network.run(2s);
-  for (std::uint64_t count = 1; count <= 50; ++count) network.save(1, count, std::string(100'000, 'x'));
-  ASSERT_TRUE(network.run_until([&] { return network.status(kFirst).replica_bytes > 5'000'000; }));
+  grow_replicas(50);
   first.slow_executor.reset();
   std::ranges::move(std::exchange(first.hanging, {}), std::back_inserter(first.completions));
   network.run(2s);
-  ASSERT_TRUE(network.run_until_serving(kFirst));
-  start_second();
+  expect_to_stay_when_full();
+}
 
-  for (const std::size_t bytes : {100'000, 1000, 1}) {
-    ASSERT_TRUE(network.run_until_serving(kFirst));
-    while (!network.refusal(kFirst, network.batch(0, ++number, std::string(bytes, 'x')))) continue;
-  }
-  network.run(20s);
-  EXPECT_EQ(network.state(kFirst), State::kDiskFull);
+TEST_F(AFirstNodesDisk, ThatTheStreamsFillIsNotTakenForCrowdedByAFewOtherFiles) {
+  grow_replicas(80);
+  first.disk.set_capacity(14'500 << 10);
+  network.run(3s);
+  expect_to_stay_when_full();
 }
 
 class BelowTheHighestLevel : public SecondNode {
