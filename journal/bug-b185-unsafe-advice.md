@@ -18,8 +18,9 @@
 A node that got no later cut for a lease named `resume-order`, and one that got no proof of a floor for two named `roster floor`. Both said that this was for when nobody has what they lack, but neither had asked.
 
 Now the first goes by the voters' replies. It names those that have a later cut or have yet to say, if they are enough to prove one. If it hears no quorum, it names the silent. Only otherwise does it name the command.
-The second asks its peers, as for damage, and names the command only once none in touch offers those batches.
+The second asks its peers, as for damage, and names the command only once none in touch says that it has those batches.
+At first it read the wrong field of their answers, which is filled only for the governors' floors. An outside reader found that; our test had only peers that did not answer.
 
-**Tests.** `OneOrder.NamesNoResumptionWhileVotersHaveLaterCutsOrMayHave` and `AFloorWithoutProof.BringsNoAdviceToGiveUpBatchesBeforeThePeersHaveAnswered`.
+**Tests.** `OneOrder.NamesNoResumptionWhileVotersHaveLaterCutsOrMayHave` and `AFloorWithoutProof.…`.
 
 A node that waits for the stable page of the only voter with cuts still names `resume-order`, for the case that the wait lasts. It cannot learn whether that voter has such a page.

@@ -77,6 +77,33 @@ TEST(AFloorWithoutProof, BringsNoAdviceToGiveUpBatchesBeforeThePeersHaveAnswered
   EXPECT_THAT(network.node(3).log, testing::Not(testing::HasSubstr("roster floor")));
 }
 
+// m2 hears of no floor, and so keeps the batch. m3 gets neither that nor a checkpoint.
+TEST(AFloorWithoutProof, BringsNoAdviceToGiveUpBatchesThatAPeerHas) {
+  TestNetwork network{5};
+  network.set_retention(2s);
+  network.start_all();
+  bool is_wiped = false;
+  network.passes = [&](auto, std::size_t to, ByteView datagram) {
+    using enum custody::Subject::Kind;
+    const auto is_withheld = [&](const custody::Message& message) {
+      const auto* fragment = std::get_if<custody::Fragment>(&message);
+      return fragment != nullptr &&
+             (to == 2 ? fragment->subject.kind == kFloors : fragment->subject.kind == kCheckpoint);
+    };
+    return std::ranges::none_of(messages_in(datagram), is_withheld) &&
+           !(is_wiped && to == 3 && carries_chunk(datagram));
+  };
+  network.save(0, 1, "a");
+  for (const std::size_t member : {0, 1, 4}) ASSERT_TRUE(network.run_until_trimmed(member, 0, 2));
+  network.wipe(3);
+  is_wiped = true;
+  network.start(3);
+  network.run(30s);
+  ASSERT_EQ(network.status(2).streams.at(0).first_sequence, 1);
+  EXPECT_THAT(network.node(3).log, testing::HasSubstr("which m2 may have"));
+  EXPECT_THAT(network.node(3).log, testing::Not(testing::HasSubstr("roster floor")));
+}
+
 // After its restart, m1 signs less of m0's stream than before, and more of its own.
 TEST(AListThatIsHigherInOnlyOneStream, IsKeptAsTheProofOfATrim) {
   TestNetwork network{2};

@@ -131,7 +131,7 @@ void FloorTaker::await_proof(MemberId origin, std::span<const MemberId> voters, 
   if (unproven.end != end) unproven = {end, now};
   if (now - unproven.since < context_.periods.lease()) return;
   const std::optional<MemberId> holder = copies_.who_says(origin, [&](const Keeping::Word& word) {
-    return word.offered_from <= end.offset && end.offset < word.offered_until;
+    return word.kept_from <= end.next_sequence && end.next_sequence < word.kept;
   });
   if (now - unproven.since < 2 * context_.periods.lease()) return;
   unproven.since = now;
@@ -141,7 +141,8 @@ void FloorTaker::await_proof(MemberId origin, std::span<const MemberId> voters, 
       : copies_.is_anybody_away() || !copies_.is_anybody_in_touch()
           ? "bring back the members that are away. If they are gone or lack those batches too, the governors "
             "can end the wait with `tallyrun roster floor`"
-          : "no member offers the batches that this node lacks, so the governors can end the wait with "
+          : "no member says that it has the batches that this node lacks, so the governors can end the wait "
+            "with "
             "`tallyrun roster floor`";
   outbox_.warn("floor", origin,
                fmt::format("the stream of {} is said to be trimmed before batch {} by {}, but too few voters "
