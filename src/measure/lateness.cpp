@@ -21,6 +21,7 @@ void Lateness::on_read(Duration waited) {
   span_.longest = std::max(span_.longest, waited);
   span_.total += std::clamp<Duration>(waited, 0s, worst_);
   ++span_.reads;
+  turn_ = std::max(turn_.value_or(0s), waited);
   reading_least_ = std::clamp<Duration>(waited, 0s, reading_least_.value_or(Duration::max()));
 }
 
@@ -30,6 +31,7 @@ void Lateness::on_stored(Duration waited, Instant now) {
 }
 
 bool Lateness::poll(Instant now) {
+  if (turn_) turns_.push_back(*std::exchange(turn_, std::nullopt));
   if (now < span_ends_) return false;
   // What piled up during a pause is read in several turns, and all of that belongs to one span.
   const bool was_paused = now - std::exchange(span_ends_, now + kSpan) > kSpan;
@@ -47,8 +49,24 @@ bool Lateness::poll(Instant now) {
   const Duration faded = worst_ - std::max(worst_ / kSpansToFade, (worst_ - kLong) / kSpansToFadeIfLong);
   worst_ = std::max(faded, std::min(span.longest, credible));
   if (span.reads > 0) mean_ += (span.total / span.reads - mean_) / kSpansInMean;
+  follow_turns();
   before_ = span;
   return true;
+}
+
+void Lateness::follow_turns() {
+  if (turns_.empty()) return;
+  const auto median = turns_.begin() + (std::ssize(turns_) - 1) / 2;
+  std::ranges::nth_element(turns_, median);
+  median_turn_ += (std::min(*median, worst_) - median_turn_) / kSpansInMean;
+  turns_.clear();
+}
+
+// On a full machine the recurring wait is 3 to 6 times the median turn's, and with stalls mostly over 10
+// times.
+Duration Lateness::shortage_max() const {
+  constexpr int kRecurringPerMedian = 5;
+  return kRecurringPerMedian * median_turn_;
 }
 
 Lateness::Standing Lateness::take_standing() {

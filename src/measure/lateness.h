@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "base/time.h"
 
@@ -15,13 +16,18 @@ class Lateness {
   // No datagram was left to read.
   void on_caught_up() { reading_least_ = 0s; }
   void on_stored(Duration waited, Instant now);
-  // True if a span has ended, and the figures are new.
+  // Once a turn. True if a span has ended, and the figures are new.
   bool poll(Instant now);
 
   // The longest wait of a datagram, on all but the worst occasions. It fades over seconds.
   Duration worst() const { return worst_; }
   // Of about the last second. No wait counts for more than the worst.
   Duration mean() const { return mean_; }
+
+  // The longest recurring wait that a shortage of CPU can explain. A shortage makes nearly every turn late.
+  Duration shortage_max() const;
+  // A longer one, which comes span after span with punctual turns in between. Otherwise zero.
+  Duration stall() const { return usual_ > shortage_max() ? usual_ : 0s; }
 
   struct Standing {
     // What has recurred in every span, as in CoDel. A pause shows in only one span, and does not count.
@@ -43,10 +49,15 @@ class Lateness {
     int reads = 0;
   };
 
+  void follow_turns();
+
   Span span_, before_;
+  std::optional<Duration> turn_;  // the longest wait since the last poll
+  std::vector<Duration> turns_;   // those of this span
   Instant span_ends_ = kLongAgo, stored_at_ = kLongAgo;
   Duration storing_{};
   Duration usual_{}, worst_{}, mean_{};
+  Duration median_turn_{};  // of about the last second
   std::optional<Duration> standing_, reading_least_, storing_least_;
 };
 

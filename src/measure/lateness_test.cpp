@@ -47,6 +47,15 @@ TEST_F(AHost, HasAStandingQueueOnlyIfItWasLateThroughout) {
   EXPECT_LT(lateness_.take_standing().wait, 1ms);
 }
 
+TEST_F(AHost, IsShortOfCpuOnlyIfMostOfItsTurnsAreLate) {
+  run(3s, 40ms);
+  EXPECT_GT(lateness_.stall(), 38ms);
+  EXPECT_EQ(lateness_.shortage_max(), 0s);
+  for (int turn = 0; turn < 300; ++turn) read(turn % 5 * 10ms, 10ms);
+  EXPECT_EQ(lateness_.stall(), 0s);
+  EXPECT_GT(lateness_.shortage_max(), 40ms);
+}
+
 TEST_F(AHost, HasABacklogOnlyIfItNeverCatchesUp) {
   run(2s, 200ms);
   lateness_.take_standing();

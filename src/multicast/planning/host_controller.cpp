@@ -61,6 +61,15 @@ Duration HostController::from_work(Duration wait, Duration backlog) const {
   return wait <= 2 * context_.timing.lateness_of_hubs ? wait : std::min(wait, backlog);
 }
 
+// Only what waits in the link's buffer keeps the link busy during a stall, and a stall is no shorter where
+// the round trips are. But that queue delays every hop, so it does not pay for waits that are short or rare.
+// See journal/a-late-thread.md.
+Duration HostController::stall_to_bridge(Duration turn) const {
+  const Duration most =
+      std::max(context_.timing.sending_ahead_max(/*shallow=*/false), Timing::lateness_tolerated());
+  return lateness_.stall() > Timing::lateness_usual() ? std::min(lateness_.stall(), most - turn) : 0s;
+}
+
 Leeway HostController::leeway_for(bool shallow) const {
   constexpr double kTurnStretchMax = 4, kGatherStretchAtHub = 2, kPunctualDivisor = 3;
   constexpr int kGatherStretchElsewhere = 4;
@@ -88,12 +97,13 @@ Leeway HostController::leeway_for(bool shallow) const {
       trickle, scaled(timing.gather_max(false), stretch_for(late, kPunctualDivisor) / kPunctualDivisor));
   const Duration gather = own.is_hub() ? scaled(trickle, stretch_for(worst, kGatherStretchAtHub))
                                        : std::clamp(2 * late, least, kGatherStretchElsewhere * trickle);
+  // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of a fast
+  // link earn no more of it.
+  const Duration slack = std::min(ahead - (shallow ? turn : wanted), worst / 2);
   return {.lateness = worst,
           .turn = turn,
           .gather = std::max(turn, std::min(gather, filled)),
-          // Slack can fill the link's buffer twice, as a standing queue and as a burst. So the short turns of
-          // a fast link earn no more of it.
-          .uplink_slack = std::max<Duration>(std::min(ahead - (shallow ? turn : wanted), worst / 2), 0s),
+          .uplink_slack = std::max(slack, shallow ? 0s : stall_to_bridge(turn)),
           .stretch = stretch_for(from_shortage(timing.lateness_of_hubs),
                                  std::min(members / kMembersPerStretch, kStretchMax))};
 }
@@ -141,7 +151,8 @@ void HostController::judge(std::uint64_t received_bytes, std::uint64_t sent_byte
   // risen.
   const Rate sent = std::max(rate(sent_bytes - std::exchange(sent_bytes_, sent_bytes)), own.uplink_used);
   backlog_ = std::max(backlog, backlog_ - backlog_ / kHeartbeatsToForgetBacklog);
-  output_.follow({span, from_work(standing, backlog), sent, std::min(output_.rate(), sent * kAboveUse)},
+  const Duration shortage = std::clamp(lateness_.shortage_max(), backlog, from_work(standing, backlog));
+  output_.follow({span, shortage, sent, std::min(output_.rate(), sent * kAboveUse)},
                  {tolerated, timing.news_delay(), own.uplink * kOutputMin, own.uplink});
   // Taking in less shortens only a queue of what we took in, and nobody can make up for it. So a wait
   // for a core counts only when most hubs of a large network are late, and there is no more work to save.

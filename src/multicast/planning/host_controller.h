@@ -5,7 +5,7 @@
 //   2. Unless its waits are rare, or its own alone, it saves work: turns, rounds and blocks grow, so that
 //   there are fewer.
 //   3. Its retries draw on a budget (state/retry_budget.h).
-//   4. It relays less, which others can make up for.
+//   4. Unless it only stalls, it relays less, which others can make up for.
 //   5. If it no longer keeps up, it takes in less, which slows every origin.
 //
 // The last two are taken back if they do not help (host_limit.h). Besides, it takes in no more than its disk
@@ -49,6 +49,7 @@ class HostController {
   static double stretch_for(Duration lateness, double most);
   Duration from_shortage(Duration worst) const;
   Duration from_work(Duration wait, Duration backlog) const;
+  Duration stall_to_bridge(Duration turn) const;
   Leeway leeway_for(bool shallow) const;
 
   const Context& context_;

@@ -108,6 +108,22 @@ TEST_F(AHost, ThatStallsNowAndThenSendsAheadButSavesNoWork) {
   EXPECT_GT(host.leeway().stretch, 2);
 }
 
+TEST_F(AHost, ThatStallsInEverySpanSendsThatFarAheadAndNoLess) {
+  context.set_group(group_of(12, kAnn));
+  context.timing.round_trip_max = Timing::kRoundTripMin;
+  load = Rate::megabits(10'000);
+  context.report.uplink = context.report.downlink = load;
+  for (int stalls = 0; stalls < 100; ++stalls) {
+    run(1ms, 18ms);
+    run(60ms, 0s);
+  }
+  EXPECT_GT(host.leeway().uplink_slack, 17ms);
+  EXPECT_EQ(output_least, kUnlimited);
+  shallow = true;
+  run(100ms, 0s);
+  EXPECT_EQ(host.leeway().uplink_slack, 0s);
+}
+
 TEST_F(AHost, ThatIsPunctualStillSavesWorkForHubsThatAreVeryLate) {
   run(1s, 0s);
   context.timing.lateness_of_hubs = 2 * timing.lateness_tolerated();

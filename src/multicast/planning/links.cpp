@@ -152,10 +152,11 @@ void Links::count_uplink_losses(MemberId to, const measure::EchoedProbe& result,
 
 // A buffer that overflows only behind a longer queue than we would ever send ahead is not shallow.
 void Links::judge_buffer(const measure::LinkSample& sample, Instant now) {
-  if (sample.queue > context_.timing.sending_ahead_max(/*shallow=*/false) +
-                         context_.timing.link_queue_tolerated() + uplink_.jitter())
-    uplink_deep_at_ = now;
-  if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > context_.timing.aftermath()) uplink_lost_at_ = now;
+  const Timing& timing = context_.timing;
+  const Duration ahead =
+      std::max(timing.sending_ahead_max(/*shallow=*/false), timing.host.turn + timing.host.uplink_slack);
+  if (sample.queue > ahead + timing.link_queue_tolerated() + uplink_.jitter()) uplink_deep_at_ = now;
+  if (sample.datagrams_lost > 0 && now - uplink_deep_at_ > timing.aftermath()) uplink_lost_at_ = now;
 }
 
 // While a host stands still its link runs dry, and a burst then refills it. A sample with such a stall in it
