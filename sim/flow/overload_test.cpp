@@ -19,6 +19,7 @@ scenario::Scenario large_network() {
   std::size_t index = 0;
   std::erase_if(network.sites, [&](const scenario::Site&) { return index++ % kEvery != 0; });
   for (scenario::Site& site : network.sites) site.offered = site.offered * kEvery;
+  network.committee = {0, 1, 2, 16, 31, 38, 39, 47, 62, 70, 71, 79, 93, 100, 109, 113};
   network.warmup = 6s;
   network.measure = 27s;
   network.events = {{.action = scenario::Action::kSetLoad, .end = network.warmup}};

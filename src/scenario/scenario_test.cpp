@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/read.h"
+#include "ledger/roster.h"
 #include "scenario/load.h"
 #include "scenario/loss.h"
 #include "scenario/parse.h"
@@ -55,6 +56,18 @@ TEST(Scenario, LeavesVotingToAPlannedCommitteeOnlyIfItAsksForOne) {
   EXPECT_EQ(voters_of(parse(text).value()).size(), 60);
   EXPECT_EQ(voters_of(parse("committee = 13\n" + text).value()).size(), 13);
   EXPECT_THAT(complaint("warmup_s", "committee = 4\nwarmup_s"), HasSubstr("cannot survive the loss"));
+}
+
+TEST(Scenario, GivesALargeNetworkTheVotersThatARosterHasByDefault) {
+  const Scenario scenario = read("scenarios/two-hundred-full.toml").value();
+  ledger::Roster roster;
+  while (roster.members.size() < scenario.sites.size())
+    roster.members.push_back({.id = member_at(roster.members.size())});
+  roster.fit_voters();
+
+  std::vector<MemberId> voters;
+  std::ranges::transform(voters_of(scenario), std::back_inserter(voters), member_at);
+  EXPECT_EQ(voters, roster.voters());
 }
 
 std::vector<Offer> offers_of(const Scenario& scenario, std::size_t site) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "ledger/roster.h"
+
 namespace tallyrun::scenario {
 
 plan::Geography geography_of(const Scenario& scenario) {
@@ -13,22 +15,8 @@ plan::Geography geography_of(const Scenario& scenario) {
 
 std::vector<std::size_t> voters_of(const Scenario& scenario) {
   if (!scenario.committee.empty()) return scenario.committee;
-  constexpr std::size_t kAllVoteUpTo = 100, kVotersOfMany = 16;
-  std::vector<std::size_t> sites(scenario.sites.size());
-  std::iota(sites.begin(), sites.end(), 0);
-  if (sites.size() <= kAllVoteUpTo) return sites;
-
-  std::vector<Rate> uplinks;
-  std::ranges::transform(scenario.sites, std::back_inserter(uplinks), &Site::uplink);
-  std::ranges::sort(uplinks, std::greater{});
-  const Rate least = uplinks[kVotersOfMany - 1];
-  std::vector<std::size_t> voters;
-  std::ranges::copy_if(sites, std::back_inserter(voters),
-                       [&](std::size_t site) { return scenario.sites[site].uplink > least; });
-  std::erase_if(sites, [&](std::size_t site) { return scenario.sites[site].uplink != least; });
-  const std::size_t seats = kVotersOfMany - voters.size();
-  for (std::size_t seat = 0; seat < seats; ++seat) voters.push_back(sites[seat * sites.size() / seats]);
-  std::ranges::sort(voters);
+  std::vector<std::size_t> voters(std::min(scenario.sites.size(), ledger::kVotersMax));
+  std::iota(voters.begin(), voters.end(), 0);
   return voters;
 }
 
