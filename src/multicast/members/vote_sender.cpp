@@ -71,6 +71,17 @@ VoteSender::Cost VoteSender::cost_of(const Peer& peer, std::size_t bytes) const 
           time_on(peer.report.downlink, context_.voters)};
 }
 
+// Of a full relay, to each peer, with some slack. Zero if there is no train that votes could wait for.
+// Among few members their own datagrams cost too little for that to gain anything.
+Duration VoteSender::between_trains() const {
+  constexpr double kUseOfFull = 0.8;
+  const Report& own = context_.report;
+  if (is_small(context_) || !own.offers_to_relay() || own.uplink_used <= own.uplink * kUseOfFull) return 0s;
+  const Duration step =
+      own.uplink.time_for(static_cast<double>(context_.datagram_bytes * context_.group.members.size()));
+  return step < context_.timing.one_way() ? step * 5 / 4 : 0s;
+}
+
 // The first blocks of a member that comes back reach the others at very different times, and each would hold
 // up the votes that are bundled with its own. See journal/a-region-returns.md.
 bool VoteSender::has_newcomers(Instant now) {
@@ -97,10 +108,12 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   Addressee& addressee = addressees_[index_of(to)];
   // A bundle waits for all its blocks, and the votes of one who is served first come long before them.
   addressee.is_thrifty = !has_newcomers(now) && !context_.peer(context_.self()).is_served_first;
-  // There must be time left to find a train.
+  // There must be time left to find a train. See journal/shared-machines.md.
+  const Duration search = unhurried / 2, widening = std::max<Duration>(between_trains() - search, 0s) / 2;
   addressee.rides_from =
-      now + std::clamp(affordable, unhurried / kRidesPerInterval, interval - unhurried / 2);
-  addressee.due = now + std::max(interval, is_awaited ? 0s : timing.heartbeat / kUnawaitedPerHeartbeat);
+      now + std::clamp(affordable, unhurried / kRidesPerInterval, interval - search) - widening;
+  addressee.due =
+      now + widening + std::max(interval, is_awaited ? 0s : timing.heartbeat / kUnawaitedPerHeartbeat);
 }
 
 // They fill the last datagram, and the rest get one more.

@@ -3,6 +3,7 @@
 //
 // The first after a pause goes at once. Later ones take any train that leaves for that peer, as often as the
 // links can afford. A datagram of their own costs the hosts more than they do, so that waits for an interval.
+// A slow relay's trains may be farther apart than that, so its votes take the one that is nearest in time.
 // In a large network they wait far longer for a train to a member where nobody awaits them.
 #pragma once
 
@@ -44,6 +45,7 @@ class VoteSender {
     Duration own_uplink, mean_uplink, downlink;
   };
   Cost cost_of(const Peer& peer, std::size_t bytes) const;
+  Duration between_trains() const;
   bool has_newcomers(Instant now);
   void on_sent(MemberId to, std::size_t bytes, Instant now);
 

@@ -131,6 +131,29 @@ TEST_F(VoteSending, TheyRideInADatagramThatHasRoom) {
   EXPECT_EQ(poll(kStart + 1s), 0);
 }
 
+TEST_F(VoteSending, ThoseOfASlowRelayWaitForItsNextTrainOnlyWhileItIsFull) {
+  constexpr Duration kBetweenTrains = 120ms;
+  context.settings.all_hubs_up_to = 10;
+  context.peer(kBob).report.awaits_votes = true;
+  context.peer(kBob).report.terms.emplace();
+  Report& own = context.report;
+  own.uplink = Rate::of(60.0 * static_cast<double>(context.datagram_bytes), kBetweenTrains);
+  own.terms = {.capacity = own.uplink / 60};
+  Instant now = kStart;
+  const auto sent_alone_at = [&](double use) {
+    own.uplink_used = own.uplink * use;
+    std::size_t alone = 0;
+    for (int round = 0; round < 5; ++round) {
+      Train train = train_of(500);
+      vote(1), ride(train, now);
+      for (const Instant next = now + kBetweenTrains; now < next; now += 10ms) vote(1), alone += poll(now);
+    }
+    return alone;
+  };
+  EXPECT_EQ(sent_alone_at(0.97), 0);
+  EXPECT_GT(sent_alone_at(0.5), 0);
+}
+
 TEST_F(VoteSending, WhatDoesNotFitGetsOneMoreDatagram) {
   vote(300);
   Train train = train_of(1300);
