@@ -46,7 +46,7 @@ void Demultiplexer::count(const Arrivals& arrivals, Instant now) {
   for (const Instant arrived : {arrivals.first_at, arrivals.last_at}) parts_.host.on_datagram(arrived, now);
   parts_.uplink.on_datagram(arrivals.first_at);
   parts_.mtu_discovery.on_datagrams(arrivals);
-  parts_.links.on_datagrams(parts_.context.peer(arrivals.from), arrivals);
+  parts_.links.on_datagrams(parts_.context.peer(arrivals.from), arrivals, now);
 }
 
 void Demultiplexer::read_frames(MemberId from, ByteView frames, Instant arrived, Instant now) {

@@ -24,14 +24,6 @@ constexpr double kOutputDivisorMax = 4;  // control, repairs and a late host nev
 constexpr double kLossNoticeable = 2e-5;
 constexpr double kOvertakenNoticeable = 0.005;  // below it, fetching them again costs little
 
-// A virtual machine that waits for a core holds datagrams up before its kernel stamps them, which looks like
-// a queue. Among many members the origins may go on without it (dips.h), and it would then fetch no faster
-// than its false estimate.
-Duration delay_of_host(const Context& context) {
-  if (is_small(context)) return 0s;
-  return std::max<Duration>(context.timing.host.lateness - Timing::lateness_tolerated(), 0s);
-}
-
 }  // namespace
 
 Links::Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant now)
@@ -78,17 +70,20 @@ measure::Capacity::Tuning Links::downlink_tuning() const {
           .loss_other_way = uplink_.loss()};
 }
 
-void Links::on_datagrams(Measured& peer, const Arrivals& arrivals) {
+void Links::on_datagrams(Measured& peer, const Arrivals& arrivals, Instant now) {
   const auto count = static_cast<std::uint32_t>(arrivals.datagrams);
   const std::size_t bytes = arrivals.bytes + count * context_.settings.datagram_overhead;
   // What went missing during a silence was lost to a cut, not to a full link.
   const bool after_cut =
       arrivals.missed > 2 && arrivals.first_at - peer.heard > context_.timing.cut_silence();
-  const int missed = after_cut ? 0 : arrivals.missed;
+  // And what has waited so long to be read came behind those that our own socket had no room for.
+  const bool in_socket = arrivals.missed > 0 && now - arrivals.first_at > context_.timing.cut_silence();
+  const int missed = after_cut || in_socket ? 0 : arrivals.missed;
   peer.heard = std::max(peer.heard, arrivals.last_at);
   if (arrivals.missed > 0) peer.missed = peer.heard;
   peer.path.on_datagram(missed, count);
   lossy_senders_.on_datagram(arrivals.from, missed, count);
+  downlink_gauge_.on_arrivals(arrivals.first_at, arrivals.last_at);
   downlink_gauge_.on_datagram(arrivals.from, bytes, lossy_senders_.contains(arrivals.from) ? 0 : missed,
                               count);
   outbox_.counters.bytes_received += bytes;
@@ -124,10 +119,7 @@ void Links::on_probe(Measured& sender, MemberId from, const Probe& probe, Instan
   if (sample) downlink_queue_ = sample->queue;
   if (now < blind_until_) return;
   reordering_.on_probe(from, std::min(news.queue_inbound - downlink_queue_, timing.trips(1, 4)), now);
-  if (sample) {
-    sample->queue -= std::min(sample->queue, delay_of_host(context_));
-    downlink_.on_sample(*sample, downlink_tuning(), now);
-  }
+  if (sample) downlink_.on_sample(*sample, downlink_tuning(), now);
 
   if (!news.outbound) return;
   const measure::EchoedProbe& result = *news.outbound;

@@ -23,7 +23,7 @@ class Links {
  public:
   Links(const Context& context, Outbox& outbox, Conduct& conduct, Instant now);
 
-  void on_datagrams(Measured& sender, const Arrivals& arrivals);
+  void on_datagrams(Measured& sender, const Arrivals& arrivals, Instant now);
   // Its clock and its counts start afresh.
   static void on_restart(Measured& peer, const Report& last, Instant now) {
     peer = {peer.heard, peer.missed, now, last.uplink};
