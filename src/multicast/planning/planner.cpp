@@ -69,7 +69,6 @@ void Planner::solve(Instant now) {
 void Planner::apply_floor(Network& network, Instant now) {
   floor_.update({network.members, network.sites, network.at_best}, plan_.limit == Limit::kDownlink,
                 context_.group, context_.timing, now);
-  dips_.bridge(network.members, network.sites, now);
   for (std::size_t i = 0; i < network.sites.size(); ++i) {
     Rate& downlink = network.sites[i].downlink;
     downlink = floor_.is_absent(network.members[i]) ? kUnlimited : std::max(downlink, floor_.rate());

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "multicast/interface/status.h"
-#include "multicast/planning/dips.h"
 #include "multicast/planning/lineup.h"
 #include "multicast/planning/receiver_floor.h"
 #include "multicast/state/context.h"
@@ -37,7 +36,7 @@ struct Plan {
 
 class Planner {
  public:
-  Planner(const Context& context, Instant now) : context_{context}, dips_{context, now}, started_{now} {}
+  Planner(const Context& context, Instant now) : context_{context}, started_{now} {}
 
   const Plan& plan() const { return plan_; }
   const ReceiverFloor& floor() const { return floor_; }
@@ -72,7 +71,6 @@ class Planner {
 
   const Context& context_;
   ReceiverFloor floor_;
-  Dips dips_;
   Lineup lineup_{context_};
   Instant started_;
   Plan plan_;
