@@ -82,6 +82,15 @@ Duration VoteSender::between_trains() const {
   return step < context_.timing.one_way() ? step * 5 / 4 : 0s;
 }
 
+// Our uplink serves all peers, so a frame counts for at most the mean one. A peer that has just been told all
+// votes again would otherwise wait as if all had been, and that grows with the square of the members.
+double VoteSender::part_that_counts(double frame_bytes) {
+  if (is_small(context_)) return 1;
+  const auto peers = static_cast<double>(std::max<std::size_t>(context_.neighbours.size(), 1));
+  frame_bytes_mean_ += (frame_bytes - frame_bytes_mean_) / peers;
+  return std::min(1.0, frame_bytes_mean_ / frame_bytes);
+}
+
 // The first blocks of a member that comes back reach the others at very different times, and each would hold
 // up the votes that are bundled with its own. See journal/a-region-returns.md.
 bool VoteSender::has_newcomers(Instant now) {
@@ -93,10 +102,12 @@ void VoteSender::on_sent(MemberId to, std::size_t bytes, Instant now) {
   average_uplinks(now);
   const Timing& timing = context_.timing;
   const Peer& peer = context_.peer(to);
-  const Cost cost = cost_of(peer, bytes + context_.settings.datagram_overhead);
+  const std::size_t frame_bytes = bytes + context_.settings.datagram_overhead;
+  const Cost cost = cost_of(peer, frame_bytes);
+  const Duration of_own_uplink = scaled(cost.own_uplink, part_that_counts(static_cast<double>(frame_bytes)));
   // One false word about its downlink must not silence us for long.
   const Duration affordable =
-      std::max({kLargestPart * cost.own_uplink, std::min(kLargestPart * cost.downlink, timing.heartbeat),
+      std::max({kLargestPart * of_own_uplink, std::min(kLargestPart * cost.downlink, timing.heartbeat),
                 std::min(kUsualPart * std::max(cost.mean_uplink, cost.downlink), timing.trips(1, 3))});
   // Among few members it is shorter, as far as that costs the links next to nothing.
   const Duration unhurried =

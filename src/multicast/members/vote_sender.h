@@ -46,6 +46,7 @@ class VoteSender {
   };
   Cost cost_of(const Peer& peer, std::size_t bytes) const;
   Duration between_trains() const;
+  double part_that_counts(double frame_bytes);
   bool has_newcomers(Instant now);
   void on_sent(MemberId to, std::size_t bytes, Instant now);
 
@@ -56,6 +57,7 @@ class VoteSender {
   std::uint64_t news_ = 0;  // counts the calls of hurry_all
   std::size_t turn_ = 0;
   Rate uplink_mean_;
+  double frame_bytes_mean_ = 0;  // of about the last one to each peer
   std::size_t neighbours_ = 0;
   Instant met_at_ = kLongAgo;  // when they last became more
   Instant due_ = kNever, next_step_ = kLongAgo, averaged_at_ = kLongAgo;

@@ -187,6 +187,18 @@ TEST_F(VoteSending, TheyTakeOnlyAPartOfANarrowUplink) {
   EXPECT_LT(sent, 2 * context.datagram_bytes);
 }
 
+TEST_F(VoteSending, OneLongFrameDoesNotSilenceASmallVoterForThatPeer) {
+  context.settings.all_hubs_up_to = 10;
+  context.peer(kBob).report.awaits_votes = true;
+  context.report.uplink = Rate::megabits(6);
+  context.peer(kBob).report.downlink = Rate::megabits(100);
+  for (std::size_t other = 2; other < 60; ++other) context.meet(member_at(other), kStart);
+  vote(1000);
+  ASSERT_EQ(poll(kStart), 1000);
+  vote(1);
+  EXPECT_EQ(poll(kStart + context.timing.trips(1, 3)), 1);
+}
+
 TEST_F(VoteSending, AMemberThatDoesNotVoteSharesThatPartAmongTheVotersAlone) {
   Group group = group_of(60, kAnn);
   for (Group::Member& member : group.members) member.votes = member.id == kBob;
