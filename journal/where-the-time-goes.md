@@ -2,7 +2,7 @@
 
 ## The question
 
-[Sixty members](where-sixty-wait.md) have their own table.
+[Sixty members](where-sixty-wait.md) have their own table. These runs had sixteen voters, and a lab that dropped packets at late machines. [A later entry](shared-machines.md) mends that, and replaces two of the rules below.
 
 Where does a batch spend its time among two hundred saturated members, and among a thousand at a working load? What breaks first with more load, or when a region is lost at the peak?
 
@@ -50,7 +50,7 @@ Seed 1 of `thousand-busy` was worse: 0.50 of the load, a p50 of 1,336 ms and a p
 **The limit.** The rate is the most that the links allow, with nothing for headers: each byte is uploaded once for each other member. The time is that of distance alone, with no uplink beyond its rate: one or two hops, and then a quorum's votes (`lab/scoring/distance_floor.h`).
 
 **The method.** Each node noted when it saved, dispatched, queued, sent, received, checked, synced and committed each piece. We followed each block back from a reader, through the deciding voter if it waited for votes, along the chunk that came last. The typical batches are those from p45 to p55; phases are their medians, and ways their means.
-A phase ends when the engine's thread has heard of it, so computing and disk include waits for a core. Clocks agreed within 13 ms. The probes and scripts are in the commit "Keep the probes of a batch's phases in the history".
+A phase ends when the engine's thread has heard of it, so computing and disk include waits for a core. Clocks agreed within 13 ms. The probes were not kept; [later ones](shared-machines.md) were.
 The machines have AMD EPYC cores and one virtual disk, and [the lab's emulator](separate-machines.md#how-to-make-the-links) makes the links. It shares their cores, so a machine that stands still also stops its members' links, and then floods them. `thousand-busy` had 60 s of warm-up.
 
 ## What it says
@@ -64,7 +64,7 @@ The machines have AMD EPYC cores and one virtual disk, and [the lab's emulator](
 
 A host that stands still looks like a queue on its downlink. So its members read their links off as what they happened to carry, a quarter of the truth, and report a third of that. Nothing then tries the link, and the estimate stays low for minutes.
 
-**The rule** (`planning/dips.h`). Above 96 members, a receiver counts as taking in at least 0.8 of its usual intake. That holds for a sixteenth of the members, and half of the voters that a quorum can spare.
+**The rule**, since removed. Above 96 members, a receiver counts as taking in at least 0.8 of its usual intake. That holds for a sixteenth of the members, and half of the voters that a quorum can spare.
 The usual intake follows a fall within 15 s if the member has become a laggard or names its host, and otherwise within five minutes. A link that was always narrow is followed at once, as before.
 
 These runs were on another fifty machines, which were far noisier. In each, three had lost 2.6 to 4 cores, and the median 0.6 to 0.9. One run each.
