@@ -1,6 +1,6 @@
 # An engine that does not wait for its threads
 
-**This is not in the product.** Its first form, commit 5f4970cd, was held back from 0.6.0 by a test that [passed only by its seed](narrow-origins.md). [The last section](#a-second-form) has a second form, which is the commit "Keep the uplink busy while threads are late, in a second form". That one has not run on real nodes as a whole.
+**This is not in the product.** Its first form, commit 5f4970cd, was held back from 0.6.0 by a test that [passed only by its seed](narrow-origins.md). [The last section](#a-second-form) has a second form, whose code is not in the history. [A third](a-late-thread.md) is in the product, and traces that test.
 
 ## The problem
 
@@ -116,7 +116,7 @@ The first form on top of 0.6.0, in turn with 0.6.0 on a fresh machine, with seed
 | its p50; p99, ms | 409; 518 · 406; 546 · 415; 522 | 488; **681** · 473; **667** · 475; **719** |
 
 Three points for 160 ms is a bad trade, so we tried its parts. This was a slower machine, with 8 s scored, on which nodes waited 25 to 60 ms for a core, and up to two cores were withheld.
-All rows have the engine that does not wait. We did not run 0.6.0 there. The switches are a patch in the commit "Keep the switches for the parts of the work on late threads in the history".
+All rows have the engine that does not wait. We did not run 0.6.0 there. The switches were not kept.
 
 | `true-rates` | share | p50, ms | p99, ms | relays' queues, ms |
 | --- | --- | --- | --- | --- |

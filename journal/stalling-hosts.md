@@ -29,7 +29,7 @@ Only longer rounds would halve it, and they cost delay. We left it.
 
 ## Four causes
 
-**These changes are commit e6bfc939, which we [took back](figures-of-0.5.0.md):** among sixty real nodes that do not stall, it cost 1.5 points of share. Only `--stalls` and the last section's changes are in the product.
+**These changes are commit e6bfc939, which we [took back](figures-of-0.5.0.md):** among sixty real nodes that do not stall, it cost 1.5 points of share. Only `--stalls` and the last section's changes are in the product, with [a later cure](a-late-thread.md).
 
 | cause | change |
 | --- | --- |

@@ -79,4 +79,4 @@ These are simulated, with `--cores 14` and `--cores 11`, where 16.4 are needed.
 **The aim of 330 and 420 ms is missed,** also by the simulator's punctual hosts at p50. What is left is traded against share, at 10 to 15 ms for a point: sending ahead, [the queues' target](pivotal-voters.md#what-each-change-gains), and [the votes' interval](quick-votes.md).
 The share is at its aim and has none to give. [A committee](planning-a-committee.md) is the one lever that costs none.
 
-The probes, switches and scripts are in the commit "Keep the probes of sixty members' waits in the history".
+The probes and switches were not kept. [Later ones](a-late-thread.md#what-failed) follow a block in the same way.
