@@ -218,9 +218,11 @@ class BehindAHoldingProxy(unittest.TestCase):
         return SubmitRequest.FromString(proxy.requests.get(timeout=PATIENCE))
 
     def test_they_share_no_receipt_if_the_node_restarts_before_it_answers(self):
-        held = self.hold_pythons()
-        with tallyrun.Producer(self.member.node, self.member.key, patience=PATIENCE) as producer:
+        held, greetings, greet = self.hold_pythons(), [], tallyrun.Producer._node_answers
+        spy = mock.patch.object(tallyrun.Producer, "_node_answers", lambda it: greetings.append(ok := greet(it)) or ok)
+        with spy, tallyrun.Producer(self.member.node, self.member.key, patience=PATIENCE) as producer:
             first = self.member.node.submission.Submit(held, timeout=PATIENCE)
+            eventually(lambda: any(greetings), "the node's greeting, before which nothing is sent")
             self.member.send(signal.SIGSTOP)
             second = producer.submit(b"pay")
             eventually(lambda: producer._outbox._sent or not producer._outbox._entries, "the attempt")
