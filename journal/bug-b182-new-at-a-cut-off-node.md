@@ -77,7 +77,7 @@ Release 0.6.0 served all of these rightly. Each was shown on real processes, and
 
 ## What is left
 
-- The two faults together, as above.
+- The two faults together, as above. The tester also showed the other case: an origin whose clock is behind, a reader that cannot reach its node, and a restart of all. A stored time of the node's last stop would close that.
 - A node of 0.6.0 ignores the new fields, and a client of 0.6.0 sends none. Either way, a reader whose node is down misses batches as before: nothing tells that node that a call is not the first.
 - Voters of 0.6.0 go by the age alone, so a paused machine is enough there. A node that is cut off does not count them, so its reader gets old batches as before.
 - If most voters restart while it waits, a reader gets all that its node had missed.

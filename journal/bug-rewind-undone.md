@@ -47,3 +47,5 @@ After a rewind or removal, a commit without a fence that goes beyond the rewind'
 ## What is left
 
 Run 2 remains if the dead ledger's commit arrives twice and 10 s apart, or on a connection that a proxy shares with a living client without a fence. The node also forgets the rewind when it restarts, and the member's other node never knew it.
+
+A refusal for good was weighed again, and not built. It would close only the first of those. To close the last, a node would have to take each start for a rewind, and so refuse every commit without a fence until a new batch came. That stops clients that follow the documents of 0.6.0 after any restart of an idle network, with no proxy in sight.

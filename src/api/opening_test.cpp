@@ -1,5 +1,6 @@
 #include "api/opening.h"
 
+#include "base/known_issue.h"
 #include "engine/test_network.h"
 
 namespace tallyrun::api {
@@ -377,7 +378,9 @@ class AReaderThatKeepsTime : public ANewReader {
  protected:
   void SetUp() override {
     for (const std::size_t index : {1, 2, 3, 0}) {
-      network.settings.custody.wall_clock = [this, index] { return time() - (index == home ? lost : 0s); };
+      network.settings.custody.wall_clock = [this, index] {
+        return time() - (index == home ? lost : index == 1 ? origin_behind : 0s);
+      };
       network.start(index);
     }
     for (const std::size_t index : {0, 1, 2, 3}) ASSERT_TRUE(network.run_until_serving(index));
@@ -425,7 +428,8 @@ class AReaderThatKeepsTime : public ANewReader {
   v1::SubscribeRequest request;
   Instant made;
   Duration ahead{};  // the reader's wall clock
-  Duration lost{};   // by all clocks of the machine that the reader shares with its node
+  Duration origin_behind{};
+  Duration lost{};  // by all clocks of the machine that the reader shares with its node
 };
 
 TEST_F(AReaderThatKeepsTime, GetsNothingOldAtANodeThatIsCutOff) {
@@ -591,6 +595,19 @@ TEST_F(AReaderThatKeepsTime, NeedNotIfItsConsumerExists) {
   request.set_consumer("books");
   call_again();
   EXPECT_EQ(place_once_all_is_well(), 1);
+}
+
+using KnownIssueOfANewReader = AReaderThatKeepsTime;
+
+TEST_F(KnownIssueOfANewReader, MissesNothingOfAnOriginWhoseClockIsBehindThoughAllRestart) {
+  origin_behind = 1min;
+  save_the_old();
+  make();
+  save_the_new();
+  for (const std::size_t index : {0, 1, 2, 3}) restart(index);
+  call_again();
+  const bool is_refused = absl::IsFailedPrecondition(answer());
+  EXPECTED_TO_FAIL(EXPECT_TRUE(is_refused || opened.value().cursor.of(member_at(1)).next <= kOld + 1));
 }
 
 TEST_F(ANewReader, ThatIsOlderThanItsNetworkGetsAll) {
