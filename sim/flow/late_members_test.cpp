@@ -66,6 +66,18 @@ TEST_F(LateMembers, UseTheirUplinksAgainSoonAfterADip) {
   EXPECT_GT(uplink_seen(record, 0, 17s), 0.9);
 }
 
+// The link is then probed so seldom that every sample has a stop in it.
+TEST_F(LateMembers, UseTheirUplinksAgainAfterADeepDip) {
+  network.events = {{.action = scenario::Action::kSetLink,
+                     .begin = 3s,
+                     .end = 7s,
+                     .sites = {0, 6},
+                     .uplink = Rate::megabits(2)}};
+  network.measure = 16s;
+  const Record record = play_with({30ms, 50ms});
+  for (const std::size_t site : late) EXPECT_GT(uplink_seen(record, site, 23s), 0.9);
+}
+
 TEST_F(LateMembers, FindTheirUplinksWhateverWasDeclared) {
   const std::map<std::size_t, double> parts_declared{{0, 0}, {1, 0.1}, {6, 1}, {7, 3}};
   for (const auto& [site, part] : parts_declared) {

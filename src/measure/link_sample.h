@@ -33,7 +33,7 @@ struct LinkSample {
   // Of an uplink, those two count only the probe peers' paths. This is far more, but up to a heartbeat older.
   Losses all_paths;
   Duration time_lost{};    // in which a late host left its uplink without work
-  Duration passed_over{};  // the samples just before this one that were not judged
+  Duration passed_over{};  // the time since the last that no sample speaks for
 
   void append(const LinkSample& next) {
     span += next.span;

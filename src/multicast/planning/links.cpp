@@ -161,6 +161,7 @@ bool Links::leave_out_stalls(measure::LinkSample& sample, Instant now) {
   if (sample.time_lost == 0s || stayed_busy) return true;
   // A narrow link is probed so seldom that none may be unbroken.
   sample.span -= sample.time_lost;
+  passed_over_ += sample.time_lost;
   return sample.datagrams_lost > 0 || now - unbroken_at_ > timing.aftermath();
 }
 
@@ -171,7 +172,7 @@ void Links::poll(Instant now) {
   while (auto sample = uplink_gauge_.poll(probe_peer_round_trip_ + context_.timing.probe_timeout(), now)) {
     judge_buffer(*sample, now);
     if (!leave_out_stalls(*sample, now)) {
-      passed_over_ += sample->span + sample->time_lost;
+      passed_over_ += sample->span;
       continue;
     }
     sample->passed_over = std::exchange(passed_over_, 0s);
