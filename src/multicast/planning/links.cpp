@@ -159,10 +159,11 @@ bool Links::leave_out_stalls(measure::LinkSample& sample, Instant now) {
   if (sample.time_lost == 0s) unbroken_at_ = now;
   const bool stayed_busy = sample.queue > timing.uplink_credit() + timing.link_queue_tolerated();
   if (sample.time_lost == 0s || stayed_busy) return true;
-  // A narrow link is probed so seldom that none may be unbroken.
+  // A narrow link is probed so seldom that none may be unbroken. What then remains shows the pacer more than
+  // the link.
   sample.span -= sample.time_lost;
   passed_over_ += sample.time_lost;
-  return sample.datagrams_lost > 0 || now - unbroken_at_ > timing.aftermath();
+  return sample.datagrams_lost > 0 || now - unbroken_at_ > timing.liveness();
 }
 
 void Links::on_woken(Instant now) { blind_until_ = now + context_.timing.aftermath(); }
