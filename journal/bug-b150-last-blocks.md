@@ -25,3 +25,6 @@ A new or recovered node used to skip to the floor at once. If it may have been p
 ## What is left
 
 No weak quorum may remember those blocks: if the member was far behind when it went, if the voters have since lost their disks or ran 0.6.0, or if sixteen earlier absences last. It then erases them as before, and its reader is told: `KnownIssueOfAPassedMember.…`.
+
+Where no weak quorum remembers, no fix is possible: the same bytes could be a branch that a hostile origin gave this member alone, and nobody is left who could tell.
+For a member that was far behind, the voters could also note the heights that it last asked about. We did not build that. It would take a second span for each such member out of the same 2 MB, and gain only what the member fetched since its last question, just before a gap of which its reader is told in any case.

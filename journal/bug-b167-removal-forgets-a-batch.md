@@ -63,18 +63,19 @@ The greeting now has the release's level, so the silence of 0.6.0 is not taken f
 **Cost.** A reboot begins an era too, since it looks like a copy. So a leaver with several addresses that has ever rebooted must run its standby, or have the other addresses dropped. Its status says so.
 That word passes only through voters on this release. A leaver that has rebooted or lost its disk within the retention waits for a dead member's suspension.
 
-### Two holes in that fix
+### Holes in that fix
 
-An outside test on real nodes found both within the hour.
+An outside test on real nodes found two.
 
 | how | cause | fix |
 | --- | --- | --- |
 | Of three sites, an empty standby cleared the one that had the batch and was down. | The peers keep one word for each member. | It counts only if there is one other address. |
 | A leaver on a snapshot of its disk did not wait for an absent holder. | Only a recovery counted, and a copy that lacks nothing else needs none. We had rejected just that rule for the other site. | The node records when it last started without its mark, in a field that 0.6.0 drops. |
 
+We found a third by reading. The peers took any new era after a clean stop for the standby's, though the node that had stopped might have come back on an empty disk. A node now says in its notes that it has stood by.
+
 **Tests.** `AnUnheardSite.IsNotSpokenForByAThird` and `OrphansAndALeaver.WhoseHolderIsAwayHoldItUpThoughItsCopyOfADiskLackedNothingElse`.
 
 ## What is left
 
 A leaver on 0.6.0 waits only for what its peers have heard. Orphans whose holder is away for longer than the retention are set aside there, as they would be without a removal.
-A peer takes the node that follows a clean stop for the standby. It is wrong if that standby dies within the lease, and the node that stopped comes back after a reboot or on an empty disk.

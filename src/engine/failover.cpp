@@ -74,6 +74,7 @@ void Failover::poll(bool was_leased, Instant now) {
   // That is more than may lie. The other node votes in this member's name, and this disk has none of those
   // votes.
   const bool is_certain = 2 * tally.refusing > context_.other_voters.size();
+  has_stood_by_ |= is_certain;
   if (is_certain) parts_.standings.catch_up().fall_behind();
   may_be_spare_ = (may_be_spare_ || is_certain) && standing() < Standing::kIntact;
   const bool must_wait =

@@ -30,6 +30,7 @@ class Failover {
   bool restarts() const { return restarts_; }
   // It leaves the place to its standby, and the stream lacks none of its batches.
   bool stops_clear() const;
+  bool has_taken_over() const { return has_stood_by_ && !state_; }
 
   // Of the peers.
   std::vector<MemberId> take_restarting() { return std::exchange(restarting_, {}); }
@@ -73,6 +74,7 @@ class Failover {
   Instant aside_until_ = kLongAgo, give_way_at_ = kLongAgo;  // the second: again, at the earliest
   int leases_between_tries_ = 4;
   bool is_fit_ = true, gave_way_ = false, restarts_ = false;
+  bool has_stood_by_ = false;  // for a node that most voters heard
   bool has_begun_ = false, has_served_ = false, may_be_spare_ = false, knows_later_start_ = false;
 };
 

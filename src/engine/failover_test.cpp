@@ -521,6 +521,7 @@ TEST_F(AnUnheardSite, HoldsItUpIfItsReleaseCannotSayWhatItHas) {
 TEST_F(StrandedBatch, IsNotForgottenIfTheNodeThatStopsForItComesBackInstead) {
   network.stop(kSecond);
   network.kill(kFirst);
+  network.wipe(kSecond);
   fail_over();
   leave();
   EXPECT_FALSE(is_handed_over());

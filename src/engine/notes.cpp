@@ -114,6 +114,7 @@ Bytes Notes::write(MemberId peer) {
   note.awaits_floor = parts_.floor_taker.awaits_proof();
   note.passed = parts_.absences.passed_in(peer);
   note.restarts = service_.failover().restarts();
+  note.has_taken_over = service_.failover().has_taken_over();
   note.stops_clear = service_.failover().stops_clear();
   parts_.standbys.fill_in(note, peer);
   return encode(note);

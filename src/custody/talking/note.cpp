@@ -24,7 +24,8 @@ enum Flag : std::uint32_t {
   kStandby = 8192,
   kAwaitsFloor = 16384,
   kStandbyClear = 32768,
-  kStopsClear = 65536
+  kStopsClear = 65536,
+  kTakenOver = 131072
 };
 
 enum Extension : std::uint8_t { kTime = 1, kEchoedTime = 2, kAllowance = 3, kPassed = 4, kStandbyLevel = 5 };
@@ -41,7 +42,8 @@ std::uint64_t flags_of(const Note& note) {
          flag(note.is_witness, kWitness) | flag(note.underway, kUnderway) | flag(note.has_orphans, kOrphans) |
          flag(has_extensions(note), kExtensions) | flag(note.restarts, kRestarts) |
          flag(note.has_standby, kStandby) | flag(note.awaits_floor, kAwaitsFloor) |
-         flag(note.is_standby_clear, kStandbyClear) | flag(note.stops_clear, kStopsClear);
+         flag(note.is_standby_clear, kStandbyClear) | flag(note.stops_clear, kStopsClear) |
+         flag(note.has_taken_over, kTakenOver);
 }
 
 }  // namespace
@@ -95,6 +97,7 @@ std::optional<Note> parse_note(ByteView bytes) {
   note.awaits_floor = has(kAwaitsFloor);
   note.is_standby_clear = has(kStandbyClear);
   note.stops_clear = has(kStopsClear);
+  note.has_taken_over = has(kTakenOver);
   note.floor_held = reader.varint();
   note.watermarks_held = reader.varint();
   note.is_witness = has(kWitness);

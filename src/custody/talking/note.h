@@ -61,11 +61,11 @@ struct Note {
 
   // Of the recipient's other node.
   std::uint32_t standby_level = 0;  // the highest feature level that it may have; zero unless it is waiting
-  bool is_standby_clear =
-      false;  // it has said that the stream lacks none of its batches, and not served since
+  bool is_standby_clear = false;    // it has said that the stream lacks none of its batches
 
-  bool stops_clear =
-      false;  // the sender is stopping for its standby, and the stream lacks none of its batches
+  // Of a switch between the sender's sites.
+  bool stops_clear = false;     // it is stopping for its standby, and the stream lacks none of its batches
+  bool has_taken_over = false;  // it has stood by in this run
 
   bool operator==(const Note&) const = default;
 };

@@ -16,7 +16,8 @@ void Standbys::on_turned_away(MemberId peer, const Candidacy& candidacy, Instant
   standby = {candidacy, quorum::era_of(notes_.of(peer).pulse.epoch), now, true, standby.heir_to};
 }
 
-// After a switch of sites, the node that has stopped is the other one, and its last word stands.
+// After a switch of sites, the node that has stopped is the other one, and its last word stands. A new era
+// alone shows no switch: that node may have rebooted.
 void Standbys::on_note(MemberId peer, const Note& note) {
   const auto found = standbys_.find(peer);
   if (found == standbys_.end()) return;
@@ -24,7 +25,7 @@ void Standbys::on_note(MemberId peer, const Note& note) {
   if (note.stops_clear && standby.is_waiting && standby.candidacy.is_fit) standby.heir_to = note.pulse.epoch;
   if (!standby.heir_to || !note.settled || note.pulse.epoch <= *standby.heir_to) return;
   const std::uint64_t era = quorum::era_of(note.pulse.epoch);
-  if (era > quorum::era_of(*std::exchange(standby.heir_to, std::nullopt)))
+  if (era > quorum::era_of(*std::exchange(standby.heir_to, std::nullopt)) && note.has_taken_over)
     standby = {{Posture::kStandingBy, false, ledger::kFeatureLevel}, era};
 }
 
