@@ -69,8 +69,8 @@ An outside test on real nodes found two.
 
 | how | cause | fix |
 | --- | --- | --- |
-| Of three sites, an empty standby cleared the one that had the batch and was down. | The peers keep one word for each member. | It counts only if there is one other address. |
-| A leaver on a snapshot of its disk did not wait for an absent holder. | Only a recovery counted, and a copy that lacks nothing else needs none. We had rejected just that rule for the other site. | The node records when it last started without its mark, in a field that 0.6.0 drops. |
+| Of three sites, an empty standby cleared the one that had the batch and was down. | The peers keep one word for each member. | It counts only if the member has never had a third address. Our first fix went by the present roster, so the word of a site that had been dropped cleared the rest. |
+| A leaver on a snapshot of its disk did not wait for an absent holder. | Only a recovery counted, and a copy that lacks nothing else needs none. We had rejected just that rule for the other site. | The node records when it last started without its mark, in a field that 0.6.0 drops. Our first fix did so when the start settled, and a kill just before that left a mark and no record. |
 
 We found a third by reading. The peers took any new era after a clean stop for the standby's, though the node that had stopped might have come back on an empty disk. A node now says in its notes that it has stood by.
 
@@ -78,4 +78,4 @@ We found a third by reading. The peers took any new era after a clean stop for t
 
 ## What is left
 
-A leaver on 0.6.0 waits only for what its peers have heard. Orphans whose holder is away for longer than the retention are set aside there, as they would be without a removal.
+A leaver on 0.6.0 waits only for what its peers have heard. One that was put back on an up-to-date copy while it ran 0.6.0 has no record of that after its upgrade, and waits for no absent holder. Orphans whose holder is away for longer than the retention are set aside there, as they would be without a removal.

@@ -32,6 +32,8 @@ Coordinator::Coordinator(const Settings& settings, Host host, std::unique_ptr<st
   started_at_ = now;
   parts_.startup.begin(now);
   parts_.standings.begin(now);
+  // In the same write that earns it a new mark. The start may yet be cut short.
+  if (!parts_.standings.was_proven() && !parts_.is_first_start) parts_.ages.on_doubted(now);
 }
 
 Parts::Events Coordinator::events() {

@@ -508,6 +508,8 @@ TEST_F(AnUnheardSite, IsNotSpokenForByAThird) {
   leave();
   ASSERT_FALSE(is_handed_over());
   change_member([](ledger::Member& member) { member.other_addresses.pop_back(); });
+  ASSERT_FALSE(is_handed_over());
+  change_member([](ledger::Member& member) { member.other_addresses.clear(); });
   EXPECT_TRUE(is_handed_over());
 }
 

@@ -518,6 +518,10 @@ TEST_F(OrphansAndALeaver, WhoseHolderIsAwayHoldItUpThoughItsCopyOfADiskLackedNot
   network.run(50ms);
   network.heal();
   network.start(0);
+  network.run(500ms);  // it still waits for the holder, but has a mark again
+  ASSERT_NE(network.state(0), custody::State::kServing);
+  network.kill(0);
+  network.start(0);
   ASSERT_TRUE(network.run_until_serving(0));
   ASSERT_THAT(network.node(0).log, testing::Not(HasSubstr("empty, old or damaged")));
   network.stop(0);

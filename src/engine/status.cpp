@@ -122,10 +122,8 @@ std::string explain_leaving(const Parts& parts, const Notes& notes, Instant now)
   if (parts.handover.awaits_other_site()) {
     text +=
         "; a disk at its other address may hold saved batches, so run that node on this release as the "
-        "standby, or have the governors drop that address with `tallyrun roster set`";
-    if (parts.context.roster->find(parts.context.self)->other_addresses.size() > 1)
-      text +=
-          ". No standby counts while it has over two addresses, so drop each once its node names no batches";
+        "standby, or have the governors give it up by dropping that address with `tallyrun roster set`. A "
+        "member that has ever had three addresses must drop all but this node's";
   }
   if (const std::size_t files = parts.orphan_holder.set_aside().own; files > 0) {
     text += fmt::format(

@@ -55,9 +55,7 @@ void Standbys::fill_in(Note& note, MemberId peer) const {
   const bool has_no_batches = candidacy.posture == Posture::kStandingBy;
   note.has_standby = is_waiting && candidacy.is_fit && level_of(peer) >= context_.roster->feature_level;
   note.has_orphans |= !has_no_batches && (is_waiting || still_holds);
-  // Of several other sites, one cannot speak for the rest.
-  note.is_standby_clear =
-      has_no_batches && still_holds && candidacy.feature_level > 0 && member->other_addresses.size() == 1;
+  note.is_standby_clear = has_no_batches && still_holds && candidacy.feature_level > 0;
   note.standby_level = level_of(peer).value_or(0);
 }
 
@@ -69,7 +67,13 @@ std::optional<ledger::FeatureLevel> Standbys::level_of(MemberId member) const {
   return said > 0 ? said : kLevelUnsaid;
 }
 
+// Nobody knows which of several other sites has spoken. It may be one whose address has since been dropped.
 bool Standbys::is_own_clear(ledger::Incarnation epoch) const {
+  const auto has_third_site = [&](const ledger::Roster* step) {
+    const ledger::Member* self = step->find(context_.self);
+    return self != nullptr && self->other_addresses.size() > 1;
+  };
+  if (std::ranges::any_of(context_.roster->chain(), has_third_site)) return false;
   const auto says_so = [&](MemberId peer) {
     return notes_.of(peer).is_standby_clear && notes_.of(peer).echo.epoch == epoch;
   };
