@@ -4,7 +4,7 @@ An outside test of the clients found it. The producer saw only receipts.
 
 **Cause.** The starting node turned the oldest batch away when its time was up, and still held the later ones.
 
-**Fix.** After a break, both libraries send batches without a receipt one at a time, until one is newly saved. While the node is starting, those behind it lose no patience. A refusal under overload still reordered, until [B186](bug-b186-refusal-reorders.md).
+**Fix.** After a break, both libraries send batches without a receipt one at a time, until one is newly saved. While the node is starting, those behind it lose no patience. A refusal under overload can still reorder.
 
 **Cost.** A round trip after each break, and one for each batch that turns out to be saved.
 

@@ -211,11 +211,8 @@ void Pipeline::write() {
   if (!stream_ || !stream_->writable || resting_ || unsent_.empty()) return;
   if (!sent_.empty() && sent_.begin()->second.rejections > 0) return;
   if (is_probing_ && sent_.contains(probe_)) return;
-  // The node refuses all that follow a refused batch. They must be back before that one goes again.
-  const std::uint64_t last_sent = sent_.empty() ? 0 : sent_.rbegin()->first;
-  if (uncommitted_.bytes() > uncommitted_bytes_max_ || last_sent >= unsent_.begin()->first) return;
+  if (uncommitted_.bytes() > uncommitted_bytes_max_ || sent_.contains(unsent_.begin()->first)) return;
   Entry& entry = sent_.insert(unsent_.extract(unsent_.begin()))->second;
-  entry.request.set_follows(last_sent);
   if (!entry.receipt) probe_ = entry.number();
   // A refusal settles nothing for one in doubt, and would only make the node idle.
   const Duration left = entry.in_doubt ? patience_ : deadline_of(entry) - Instant::clock::now();

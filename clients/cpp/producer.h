@@ -36,7 +36,7 @@ struct ProducerOptions {
 std::optional<std::uint64_t> number_in_doubt(const absl::Status& answer);
 
 // Only one Producer may use a key at a time. Batches are saved in the order of submission, except that a
-// batch that is renumbered, or lost with a disk, may be overtaken. At a node of 0.6.0 a refused one may too.
+// refused or resent batch may be overtaken; to rule that out, flush between batches.
 //
 // It keeps each batch until it is committed, and sends it again if the node may have lost it. So call `await`
 // before destroying it.

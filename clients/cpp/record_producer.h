@@ -31,8 +31,8 @@ struct RecordReceipt {
 // Producer::repeat, once for all records of that number. To send such a record again could save it twice.
 std::optional<std::string> envelope_in_doubt(const absl::Status& answer);
 
-// For any number of threads. Records are saved in the order of sending, with the exceptions that Producer
-// names. A batch's records are saved together or not at all.
+// For any number of threads. Records are saved in the order of sending, except that a refused or resent
+// batch may be overtaken. A batch's records are saved together or not at all.
 class RecordProducer {
  public:
   // Called once for each record, with one of the three answers of Producer::Done. It must not block, send or

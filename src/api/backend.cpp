@@ -26,12 +26,11 @@ void Backend::submit(std::vector<SubmitRequest> requests, std::shared_ptr<const 
   // `timed` keeps this alive.
   ask([this, requests = std::move(requests), read, kept = std::move(kept), timed = std::move(timed)](
           engine::Engine& engine, Instant now) mutable {
-    for (auto& [batch, has_signature, admission_timeout, sender, follows] : requests) {
+    for (auto& [batch, has_signature, admission_timeout, sender] : requests) {
       auto answer = [this, timed, asker = sender, number = ledger::number_of(batch)](
                         custody::Outcome outcome) { (*timed)(answer_to(asker, number, std::move(outcome))); };
       if (has_signature) {
-        engine.submit(std::move(batch), read + patience_for(admission_timeout), std::move(answer), now,
-                      follows);
+        engine.submit(std::move(batch), read + patience_for(admission_timeout), std::move(answer), now);
       } else {
         answer(custody::Refusal{
             custody::Reason::kBadSignature});  // here, so that these come no faster than others

@@ -56,8 +56,6 @@ class Parser {
         request.admission_timeout = std::chrono::milliseconds{static_cast<std::uint32_t>(field.number)};
       if (field.tag == tag_of(v1::SubmitRequest::kSenderFieldNumber, kVarint))
         request.sender = Sender{field.number};
-      if (field.tag == tag_of(v1::SubmitRequest::kFollowsFieldNumber, kVarint))
-        request.follows = field.number;
       return field.tag != tag_of(v1::SubmitRequest::kBatchFieldNumber, kSized) || read_batch(field.bytes);
     });
   }

@@ -14,7 +14,6 @@ struct SubmitRequest {
   bool has_signature = false;
   Duration admission_timeout{};
   Sender sender{};
-  std::uint64_t follows = 0;
 };
 
 absl::StatusOr<SubmitRequest> parse_submit_request(const Slice& bytes);

@@ -16,7 +16,6 @@ v1::SubmitRequest any_request(Random& random) {
   request.mutable_batch()->set_signature(std::string(63 + random.below(3), static_cast<char>(random.next())));
   request.mutable_batch()->set_payload(std::string(random.below(300), static_cast<char>(random.next())));
   request.set_sender(request.batch().producer_sequence() * 3);
-  request.set_follows(request.batch().producer_sequence() / 2);
   return request;
 }
 
@@ -38,7 +37,6 @@ TEST(SubmitRequest, AgreesWithTheGeneratedCodeAlsoWhenFieldsRepeatOrAreSpoiled) 
     EXPECT_EQ(static_cast<std::uint32_t>(parsed->batch.producer), expected.batch().producer());
     EXPECT_EQ(parsed->batch.producer_sequence, expected.batch().producer_sequence());
     EXPECT_EQ(parsed->sender, Sender{expected.sender()});
-    EXPECT_EQ(parsed->follows, expected.follows());
     EXPECT_EQ(parsed->has_signature, as_text(parsed->batch.signature) == expected.batch().signature());
     EXPECT_EQ(as_text(parsed->batch.payload.view()), expected.batch().payload());
   }

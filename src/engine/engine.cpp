@@ -100,10 +100,8 @@ absl::Status Engine::check_not_replaced(Instant now) const {
 
 Duration Engine::lease() const { return parts_.context.periods.own_lease(); }
 
-void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now,
-                    std::uint64_t follows) {
-  custody::Submission submission{
-      .batch = std::move(batch), .arrived = now, .deadline = deadline, .follows = follows};
+void Engine::submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now) {
+  custody::Submission submission{.batch = std::move(batch), .arrived = now, .deadline = deadline};
   submission.callbacks.push_back(std::move(on_outcome));
   parts_.triage.submit(std::move(submission), now);
 }

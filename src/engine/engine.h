@@ -100,10 +100,8 @@ class Engine {
 
   // Saving.
 
-  // Neither hashes nor copies the payload. A batch that is not admitted by `deadline` is refused. So is one
-  // whose turn comes while its producer's number `follows` is free.
-  void submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now,
-              std::uint64_t follows = 0);
+  // Neither hashes nor copies the payload. A batch that is not admitted by `deadline` is refused.
+  void submit(ledger::Batch batch, Instant deadline, custody::OnOutcome on_outcome, Instant now);
   // NOT_FOUND: this node has given no such receipt. DEADLINE_EXCEEDED. RESOURCE_EXHAUSTED: too many wait.
   // FAILED_PRECONDITION: the batch has lost that place with a disk, or to a fork.
   // CANCELLED: soon after `has_left`, which any thread may ask, has said that the caller waits no more.

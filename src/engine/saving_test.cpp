@@ -19,25 +19,6 @@ TEST(Saving, EveryMemberReadsEveryStreamInOrder) {
   }
 }
 
-TEST(Saving, ABatchDoesNotOvertakeARefusedOneThatItFollows) {
-  TestNetwork network{3};
-  network.start_all();
-  std::vector<bool> are_saved;
-  const auto offer = [&](std::uint64_t number, Duration patience) {
-    const auto note = [&](const custody::Outcome& it) {
-      are_saved.push_back(std::holds_alternative<custody::Saved>(it));
-    };
-    network[0].submit(network.batch(0, number, std::to_string(number)), network.now + patience, note,
-                      network.now, number - 1);
-  };
-  for (const Duration patience_of_first : {-1s, 2s}) {
-    for (const std::uint64_t number : {1, 2, 3}) offer(number, number == 1 ? patience_of_first : 2s);
-    network.run(3s);
-  }
-  EXPECT_EQ(are_saved, (std::vector{false, false, false, true, true, true}));
-  EXPECT_TRUE(network.run_until_committed({1}, 0, {"1", "2", "3"}));
-}
-
 TEST(Saving, AMemberOnItsOwnReadsItsStream) {
   TestNetwork network{1};
   network.start_all();

@@ -393,8 +393,6 @@ class Overload(ClientTest):
             futures = [producer.submit(payload) for payload in payloads]
             eventually(lambda: sum(self.origin.node.status().refusals.values()) > 0, "a refusal")
         self.assert_stream_is(self.peer, payloads, futures)
-        sequences = [future.result().sequence for future in futures]
-        self.assertEqual(sequences, sorted(sequences), "a refused batch was overtaken")
 
     def test_a_batch_that_ends_as_refused_is_not_in_the_stream(self):
         self.origin.configure("network", 'stream_rate_max = "200 kB/s"')
@@ -430,16 +428,6 @@ class Rules(unittest.TestCase):
         self.outbox.add(Entry(b"newer", deadline=10, pinned=False))
         self.assertIsNone(self.outbox.next_request(now=1.499))
         self.assertEqual(self.outbox.next_request(now=1.5).batch.payload, b"batch")
-
-    def test_a_refused_batch_goes_again_before_those_that_have_followed_it(self):
-        for payload in b"second", b"third":
-            self.outbox.add(Entry(payload, deadline=10, pinned=False))
-        self.assertEqual(self.outbox.next_request(now=0).follows, 1)
-        self.assertEqual(self.refuse(now=1), [])
-        self.assertIsNone(self.outbox.next_request(now=2))
-        self.outbox.on_outcome(Outcome(producer_sequence=2, refusal=Refusal(code=8, reason="network_busy")), now=2)
-        requests = [self.outbox.next_request(now=3) for _ in range(3)]
-        self.assertEqual([(it.batch.producer_sequence, it.follows) for it in requests], [(1, 0), (2, 1), (3, 2)])
 
     def test_newer_receipts_do_not_displace_the_question_about_a_commit(self):
         for number in (1, 2):

@@ -65,7 +65,7 @@ class Outbox:
         self._sender = 1 + secrets.randbelow(2**64 - 1)
         self._entries: dict[int, Entry] = {}
         self._unsent: list[int] = []  # a heap, so that repeats go before newer batches
-        self._sent: dict[int, None] = {}  # in rising order
+        self._sent: set[int] = set()
         self._sent_alone = 0
         # Saved with some payload, too long ago for the node to compare. Only the stream can tell with which.
         self.to_look_up: set[int] = set()
@@ -109,12 +109,8 @@ class Outbox:
     def next_request(self, now: float) -> Optional[SubmitRequest]:
         if not self._unsent or now < self.resting_until or self._sent_alone in self._sent or self.is_full():
             return None
-        # The node refuses all that follow a refused batch. They must be back before that one goes again.
-        last_sent = next(reversed(self._sent), 0)
-        if last_sent > self._unsent[0]:
-            return None
         entry = self._entries[heapq.heappop(self._unsent)]
-        self._sent[entry.sequence] = None
+        self._sent.add(entry.sequence)
         self._sent_alone = entry.sequence if entry.rejections or (self._is_probing and not entry.receipt) else 0
         batch = Batch(
             producer=self._producer, producer_sequence=entry.sequence, signature=entry.signature, payload=entry.payload
@@ -122,11 +118,10 @@ class Outbox:
         # One in doubt is never given up, so a refusal would only make the node idle.
         left = self._patience if entry.in_doubt else max(entry.deadline, self._patient_until) - now
         timeout_ms = int(1000 * min(max(left, 0.1), 60))
-        sender = 0 if entry.pinned else self._sender
-        return SubmitRequest(batch=batch, admission_timeout_ms=timeout_ms, sender=sender, follows=last_sent)
+        return SubmitRequest(batch=batch, admission_timeout_ms=timeout_ms, sender=0 if entry.pinned else self._sender)
 
     def on_outcome(self, outcome, now: float) -> list:
-        del self._sent[outcome.producer_sequence]
+        self._sent.remove(outcome.producer_sequence)
         entry = self._entries.pop(outcome.producer_sequence)
         entry.rejections = 0
         if not entry.pinned and (outcome.repeat or outcome.refusal.reason == "already_saved"):
@@ -204,7 +199,7 @@ class Outbox:
         entry.rejections += 1
         if entry.rejections < _REJECTIONS_MAX:
             return []
-        del self._sent[entry.sequence]
+        self._sent.remove(entry.sequence)
         del self._entries[entry.sequence]
         message = f"every call with this batch of {len(entry.payload)} bytes is rejected, perhaps by a proxy's limit"
         return [(entry, entry.failure("rejected", f"{message}: {details}"))]
@@ -228,7 +223,7 @@ class Outbox:
         for entry in lost:
             del self._entries[entry.sequence]
         self.to_look_up &= self._entries.keys()
-        self._unsent = sorted(self._entries.keys() - self.to_look_up - self._sent.keys())
+        self._unsent = sorted(self._entries.keys() - self.to_look_up - self._sent)
         return [(entry, entry.failure(reason, message)) for entry in lost]
 
     def _is_anothers(self, outcome: Any, entry: Entry) -> bool:

@@ -26,7 +26,7 @@ _QUESTION_SECONDS_MIN, _QUESTION_SECONDS_MAX = 1.0, 30.0
 class Producer:
     """Signs payloads and has them saved, many at a time, each exactly once. For any number of threads.
 
-    A refused batch is offered again when the node's hint says, for `patience` seconds. Later ones wait for it.
+    A refused batch is offered again when the node's hint says, for `patience` seconds; later ones may overtake it.
     One whose outcome is unknown is repeated for as long as it takes, unless a proxy keeps rejecting it.
     Only one Producer may use a key at a time.
 

@@ -47,7 +47,7 @@ class RecordProducer:
     """Has records saved, each exactly once, in the batches of a Producer of its own. For any number of threads.
 
     A batch goes when it has `batch_bytes` before `compression` ("none" or "zstd"), or `linger` seconds after its
-    first record. Its records are saved together or not at all. One that is renumbered may be overtaken.
+    first record. Its records are saved together or not at all. A refused or resent batch may be overtaken.
 
     Leaving a `with` block waits for all answers, and raises a Refused or RecordsUnknown that nobody has looked at.
     After any other end, that is logged. It keeps each batch until it is committed, as a Producer does.

@@ -106,9 +106,6 @@ std::size_t Drafter::draft(std::size_t block_bytes, Instant now) {
       triage_.answer_retry(std::move(submission));
     } else if (!triage_.may_submit(submission.batch)) {
       triage_.refuse(std::move(submission), Reason::kUnknownProducer);  // revoked since it was checked
-    } else if (submission.follows != 0 &&
-               !triage_.is_taken({submission.batch.producer, submission.follows})) {
-      triage_.turn_away(std::move(submission), Reason::kNetworkBusy);
     } else {
       saver_.add(std::move(submission));
       bytes += size;

@@ -16,15 +16,13 @@ struct Submission {
   Instant arrived;
   Instant deadline;
   absl::InlinedVector<OnOutcome, 1> callbacks;
-  std::uint64_t follows = 0;  // its producer's number for a batch that it must not overtake
-  bool is_orphan = false;     // it has had a receipt, and lost its place
+  bool is_orphan = false;  // it has had a receipt, and lost its place
 
   ledger::Number number() const { return ledger::number_of(batch); }
   std::size_t memory_bytes() const { return batch.payload.size() + callbacks.size() * kBytesPerAttempt; }
 
   void join(Submission retry) {
     deadline = std::max(deadline, retry.deadline);
-    follows = retry.follows;
     is_orphan |= retry.is_orphan;
     for (OnOutcome& callback : retry.callbacks) callbacks.push_back(std::move(callback));
   }
