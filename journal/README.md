@@ -126,6 +126,11 @@ before any code. To begin, read the first three.
 | [Why a late host left its uplink idle](a-late-host.md) | What does a node do when it is short of CPU? |
 | [Hosts that stall](stalling-hosts.md) | How is a link kept busy while no thread runs? |
 | [An engine that does not wait](late-threads.md) | What had sending ahead cost, and why did the widest uplink idle? |
+| [A late thread must not idle its link](a-late-thread.md) | What tells a stall from a shortage, and what does sending ahead cost? |
+| [A late member](a-late-member.md) | How did a stop of 60 ms become everybody's 800? |
+| [Shared machines](shared-machines.md) | What holds two hundred members back beside starved hosts, and with a hundred voters? |
+| [Late hosts, before and after](figures-of-late-hosts.md) | What did those three gain against 0.6.0? |
+| [Why 0.7.0 took more CPU, and carried less](the-cost-of-0.7.0.md) | Which part was a fault, and which a trade with delay? |
 | [Narrow origins](narrow-origins.md) | Why did a member with a small uplink save less than it was allowed? |
 | [Which threads serve the API](api-threads.md) | Callbacks or completion queues? |
 | [Turning a shortage of CPU into backpressure](host-backpressure.md) | Why did a full machine queue, instead of admitting less? |
@@ -165,6 +170,8 @@ An L lost data or gave a wrong answer, an S was a crash or a security hole, and 
 
 | entry | what happened |
 | --- | --- |
+| [an unfit standby](bug-unfit-standby.md) | A node gave way to a standby that could not take over. |
+| [B183](bug-b183-clocks-and-seek.md) | `--since` hid a trim after an origin's clock had gone back. |
 | [lost entries](bug-lost-entries.md) | A damaged log waited for entries of the order that nobody else had. |
 | [L1](bug-l1-old-disk.md) | An old disk passed for the current one. |
 | [lost disk forgotten](bug-lost-disk-forgotten.md) | A restart forgot that the disk had been lost. |

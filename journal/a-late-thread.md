@@ -10,7 +10,7 @@ Real figures are single lab runs, with 8 s of warm-up and 8 scored, on virtual m
 ## Where the time went
 
 On the slow machine, with seed 1. Each column follows a block to the member that read it last, in ms after the save: first the typical block, and then the slowest 2%. Saving took 1.7 to 2 s throughout, since twice the optimum is offered and batches wait for their deadline.
-*Before* is a trial build with the old rules. *After* also has the work on a late member, and was a trial build that sent slightly further ahead than the final one where nothing stalls.
+*Before* is a trial build with the old rules. *After* also has the work on [a late member](a-late-member.md), and was a trial build that sent slightly further ahead than the final one where nothing stalls.
 
 | | undisturbed: before | after | with stalls: before | after |
 | --- | --- | --- | --- | --- |
@@ -72,7 +72,7 @@ Without stalls, simulated `true-rates` at 1/50 with `--crowded 6` went from 0.68
 On 19 cores it had 0.938 and 602 ms with the old limit, and 0.923 and 620 with the new; neither limit came into force.
 
 **The worse runs** were those of a trial build on a slow machine from which cores were stolen. With stalls: 0.607 and 846 ms, 0.699 and 723, and 0.802 and 592, with 3.5, 3.4 and 0.3 cores stolen. Undisturbed: 0.809 and 603 with 1.7.
-With eight stolen, the lab was invalid, and had 0.534 against 0.643 without these rules. The final build's runs in turn with 0.6.0 are in `figures-of-late-hosts.md`.
+With eight stolen, the lab was invalid, and had 0.534 against 0.643 without these rules. The final build's runs in turn with 0.6.0 have [their own page](figures-of-late-hosts.md).
 
 ## Why sending ahead had cost delay
 

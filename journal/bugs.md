@@ -25,9 +25,9 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B163, B164 | fixed | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B165 | partly: "a wrong address alone" | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B166 | fixed | [b166-resubmit-lets-the-last-copy-go](bug-b166-resubmit-lets-the-last-copy-go.md) |
-| B167 | fixed, but for "an unheard disk" | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
+| B167 | fixed, but for the corners in its entry | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
 | B168 | fixed; the bound now grows with the disk | [b168-orphans-dropped](bug-b168-orphans-dropped.md) |
-| B169 | reproduced, and open: "three faults" | [b169-three-faults](bug-b169-three-faults.md) |
+| B169 | fixed | [b169-three-faults](bug-b169-three-faults.md) |
 | B170, B171, B174 | fixed | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
 | B172 | different batches at one place: fixed. "Withheld votes" is left | [b172-changing-sides](bug-b172-changing-sides.md) |
 | B173 | partly: "a fork beside the order", "a forked member's own ledger" | [b173-order-beside-a-fork](bug-b173-order-beside-a-fork.md) |
@@ -38,10 +38,10 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B179 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md) |
 | B180 | fixed | [b180-b204-roster-files](bug-b180-b204-roster-files.md) |
 | B181, B184, B201 | fixed | [b181-blocks-without-batches](bug-b181-blocks-without-batches.md) |
-| B182 | open; two fixes were undone | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
-| B183 | open, not tried | |
-| B186 | the refetching is fixed, and the quota on NFS was; the reordered records are open | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
-| B185 | partly: "early advice" | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md), [b185-unsafe-advice](bug-b185-unsafe-advice.md) |
+| B182 | fixed, with the reader that is made while its node is down; "a new reader that waits" is left | [b182-new-at-a-cut-off-node](bug-b182-new-at-a-cut-off-node.md) |
+| B183 | the skip is fixed; "a time far ahead" is open, and skips nothing | [b183-clocks-and-seek](bug-b183-clocks-and-seek.md) |
+| B186 | the refetching is fixed, and the quota on NFS was; the reordered records are open. Their fix is the commit "Let no batch overtake a refused one of its producer", which is held back until somebody else has tested it | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
+| B185 | fixed | [b179-fault-for-a-current-reader](bug-b179-fault-for-a-current-reader.md), [b185-unsafe-advice](bug-b185-unsafe-advice.md) |
 | B187 | fixed | [b187-order-without-room](bug-b187-order-without-room.md) |
 | B188 | fixed | [busy-streams-untrimmed](bug-busy-streams-untrimmed.md) |
 | B189 | fixed | [b189-absent-non-voters](bug-b189-absent-non-voters.md) |
@@ -61,7 +61,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B205 | the stranded voters are fixed; the rota is left | [b205-stranded-voters](bug-b205-stranded-voters.md) |
 | B206 | fixed | [b206-briefing-without-decisions](bug-b206-briefing-without-decisions.md) |
 | B207 | open, and no safe count mends it: "one standby" | [b207-one-standby](bug-b207-one-standby.md) |
-| B208 | the lock-out is fixed; "an old standby" is left | [b208-old-standby](bug-b208-old-standby.md) |
+| B208 | fixed, but for a standby that is down when the level rises: "an old standby" | [b208-old-standby](bug-b208-old-standby.md) |
 | B209 | fixed | [b209-second-site-with-tls](bug-b209-second-site-with-tls.md) |
 | B210 | fixed | [b210-replacement-blocked](bug-b210-replacement-blocked.md) |
 | B211 | partly: "hung replicas"; a fix was undone | [b211-failed-replicas](bug-b211-failed-replicas.md) |
@@ -79,7 +79,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B223 | fixed | [b223-revoked-key-returns](bug-b223-revoked-key-returns.md) |
 | B225 to B227 | open: the hangs after several faults | |
 | B228 | one lead was real, and is fixed; two were mended already | [b228-backlog-of-a-restarted-voter](bug-b228-backlog-of-a-restarted-voter.md), [orphans-in-a-cut](bug-orphans-in-a-cut.md), [b172-changing-sides](bug-b172-changing-sides.md) |
-| B229 | both were real, and are fixed | [b229-conflict-at-a-cut-off-node](bug-b229-conflict-at-a-cut-off-node.md), [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
+| B229 | both were real, and are fixed; so were false `unknown_producer` and `left` | [b229-conflict-at-a-cut-off-node](bug-b229-conflict-at-a-cut-off-node.md), [b175-settlement-drops-payments](bug-b175-settlement-drops-payments.md) |
 | B230 | fixed; the early `Seek` shows only after `INCOMPLETE`, as the manual says | [b152-what-a-node-owes](bug-b152-what-a-node-owes.md) |
 | B231 | fixed | [rewind-to-a-stored-cursor](bug-rewind-to-a-stored-cursor.md) |
 | B232 | fixed | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
@@ -97,6 +97,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B244 | fixed | [b244-tentative-reader-at-a-standby](bug-b244-tentative-reader-at-a-standby.md) |
 | B245 | fixed | [b245-set-since-by-a-short-name](bug-b245-set-since-by-a-short-name.md) |
 | B246, B247, B253 | fixed | [b246-settlement-after-a-snapshot](bug-b246-settlement-after-a-snapshot.md) |
+| an unfit standby; two gauges | fixed | [unfit-standby](bug-unfit-standby.md) |
 | B248, B249, B255 | fixed, if the node has a seal | [b177-archive-in-pieces](bug-b177-archive-in-pieces.md) |
 | B250 | fixed | [expelled-members-archive](bug-expelled-members-archive.md) |
 | B251 | fixed | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
