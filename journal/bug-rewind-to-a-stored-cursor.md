@@ -10,7 +10,7 @@ A subscription's first response now names every stream, so both libraries' curso
 
 **Test.** `test_a_rewind_to_a_subscribers_cursor_takes_back_the_streams_that_had_no_batch_then` in `tests/shipping/consumers_test.py`.
 
-A node that had just lost its disk did not know of the trims yet, and named such a stream all the same. That was found by reading. It now names a beginning only once it may claim it. Test: `Opening.AtAWipedNodeNamesNoBeginningOfAStreamThatIsTrimmed`.
+A node that has just lost its disk does not know of the trims yet, and names such a stream all the same. That was found by reading, and is open. We let it name a beginning only once it may claim it, and undid that: a subscriber at any node that had just started then left out the quiet streams, and `shipping.consumers` failed with the bug above. The opening would have to wait, or name them later.
 
 ## Streams that no cursor can name
 

@@ -199,9 +199,7 @@ void Opening::name_unread_streams(const engine::Engine& engine, Instant now) {
     return;
   const custody::Status status = engine.status(now).custody;
   for (const custody::StreamStatus& stream : status.streams) {
-    if (stream.first_sequence <= ledger::kFirstSequence &&
-        engine.may_claim(engine::Claim::kBeginning, now, {&stream.origin, 1}).ok())
-      positions.try_emplace(stream.origin);
+    if (stream.first_sequence <= ledger::kFirstSequence) positions.try_emplace(stream.origin);
   }
 }
 
