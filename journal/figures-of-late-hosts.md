@@ -1,0 +1,1 @@
+# Late hosts, before and after
