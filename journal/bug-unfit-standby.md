@@ -25,8 +25,11 @@ An outside test of that fix found one more kind: a standby whose release cannot 
 
 **Fix.** The size comes from one measurement of the origin log's disk, which counts the replicas only if they are on it.
 
-An outside test then found the same on a slow disk of 200 MB, where the manifests and carried files took 17 MB. They passed for an eighth, since that was reckoned of what the replicas had left. It is now an eighth of the disk.
-
 **Tests.** `AFirstNodesDisk.…`.
 
-**What is left.** The node's own files besides its blocks still count as other programs'. So orphans, or manifests on a yet smaller disk, can make up that eighth.
+## What is left
+
+An outside test then found the same on a slow disk of 200 MB, where the manifests and carried files took 17 MB. They pass for another program's, and for an eighth of what the replicas have left: `KnownIssueOfOwnFiles.…`.
+
+We reckoned the eighth of the whole disk instead, and undid that. Another test showed that a node whose streams held over seven eighths of a disk of any size then never gave way, which is worse.
+The store should count those files as its own. That is not built.

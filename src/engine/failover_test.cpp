@@ -331,14 +331,13 @@ class AFirstNodesDisk : public SecondNode {
     for (std::uint64_t count = 1; count <= blocks; ++count) network.save(1, count, std::string(100'000, 'x'));
     ASSERT_TRUE(network.run_until([&] { return network.status(kFirst).replica_bytes > blocks * 100'000; }));
   }
-  void expect_to_stay_when_full() {
+  void fill_beside_a_standby() {
     start_second();
     for (const std::size_t bytes : {100'000, 1000, 1}) {
       network.run(3s);  // after a refusal it tries nothing for a while
       while (!network.refusal(kFirst, network.batch(0, ++number, std::string(bytes, 'x')))) continue;
     }
     network.run(20s);
-    EXPECT_EQ(network.state(kFirst), State::kDiskFull);
   }
 
   TestNetwork::Node& first = network.node(kFirst);
@@ -351,14 +350,28 @@ TEST_F(AFirstNodesDisk, WhoseStoresWereMeasuredAtDifferentTimesIsNotTakenForCrow
   first.slow_executor.reset();
   std::ranges::move(std::exchange(first.hanging, {}), std::back_inserter(first.completions));
   network.run(2s);
-  expect_to_stay_when_full();
+  fill_beside_a_standby();
+  EXPECT_EQ(network.state(kFirst), State::kDiskFull);
 }
 
-TEST_F(AFirstNodesDisk, ThatTheStreamsFillIsNotTakenForCrowdedByAFewOtherFiles) {
+TEST_F(AFirstNodesDisk, IsCrowdedByLessThanAnEighthIfTheReplicasHaveLeftLittle) {
   grow_replicas(80);
   first.disk.set_capacity(14'500 << 10);
   network.run(3s);
-  expect_to_stay_when_full();
+  fill_beside_a_standby();
+  EXPECT_EQ(network.state(kFirst), State::kReplaced);
+}
+
+using KnownIssueOfOwnFiles = AFirstNodesDisk;
+
+// On a slow disk, large blocks make the manifests and carried files grow.
+TEST_F(KnownIssueOfOwnFiles, AreNotTakenForAnotherProgramsFiles) {
+  first.disk.set_sync_time(10ms);
+  network.save(2, 1, std::string(300'000, 'x'));
+  grow_replicas(80);
+  network.run(3s);
+  fill_beside_a_standby();
+  EXPECTED_TO_FAIL(EXPECT_EQ(network.state(kFirst), State::kDiskFull));
 }
 
 class BelowTheHighestLevel : public SecondNode {

@@ -119,8 +119,11 @@ std::optional<store::Room> Disks::room_of_replicas() const {
 // replicas only if they share the disk.
 std::uint64_t Disks::space() const { return origin_.usage.room.free_bytes + origin_.usage.room.used_bytes; }
 
-// Of the whole disk, since the node's own manifests and records count as taken too.
-bool Disks::is_crowded_out() const { return space_most_ - space() > space_most_ / 8; }
+// An eighth of what the replicas have left.
+bool Disks::is_crowded_out() const {
+  const std::uint64_t taken = space_most_ - space();
+  return taken > (taken + origin_.usage.free_bytes + origin_.usage.used_bytes) / 8;
+}
 
 void Disks::report(Status& status) const {
   status.origin_log_bytes = origin_.usage.used_bytes;
