@@ -46,6 +46,7 @@ constexpr double kFade = 0.998;        // what a short queue, which proves littl
 constexpr double kRefuting = 1.25;     // beyond the error of a reading
 constexpr double kAfterStall = 0.97;   // not all of it: what passed for a stall may have hidden a real queue
 constexpr double kFallMax = 2, kFallMaxWithLoss = 8;  // in one reaction; a stall loses nothing
+constexpr double kLeapMax = 2;                        // in one reading
 // A collapse: a link shrinks to kShrunk, beyond what draining absorbs, or overflows from below kUseOfQuiet.
 constexpr double kShrunk = 0.78, kUseOfQuiet = 0.6;
 // For so many reactions after it overflowed, each reading is at most kRiseMax times the last.
@@ -176,6 +177,9 @@ void Capacity::watch_for_collapse(const Overload& overload, Instant now) {
 Rate Capacity::read_off(const Overload& overload, const Tuning& tuning, Instant now) {
   const auto& [stretch, loss, choked] = overload;
   Rate carried = arrived(overload, tuning);
+  // An uplink carries about what we pace. What a late machine lets go all at once seems to take no time.
+  if (tuning.bytes_include_lost)
+    carried = std::min(carried, std::max(rate_, drain_->capacity_before) * kLeapMax);
 
   // Between samples with a short queue the link may have been idle, so they show only a lower bound. If
   // jitter can explain the queue, there may have been none at all.

@@ -389,5 +389,24 @@ TEST(Capacity, OfADownlinkWithRoomDoesNotFallForItsSendersQueues) {
   EXPECT_LT(downlink.steady(), kLink * 0.6);
 }
 
+TEST(Capacity, IsNotReadOffWhatALateMachineLetsGoAllAtOnce) {
+  constexpr Rate kLink = Rate::megabits(20);
+  const Capacity::Tuning tuning{.queue_tolerated = 8ms,
+                                .reaction = 80ms,
+                                .use_to_climb = 0.8,
+                                .startup_gain = 2,
+                                .bytes_include_lost = true};
+  Capacity uplink{kLink};
+  Instant now{};
+  const auto send_for_40_ms = [&](Duration span, Duration queue) {
+    uplink.on_sample({span, queue, (kLink / 8).bytes_in(40ms)}, tuning, now += 40ms);
+  };
+  for (int sample = 0; sample < 50; ++sample) send_for_40_ms(40ms, 0s);
+  send_for_40_ms(260ms, 220ms);
+  for (const Duration queue : {180ms, 140ms}) send_for_40_ms(50us, queue);
+  for (int sample = 0; sample < 50; ++sample) send_for_40_ms(40ms, 0s);
+  EXPECT_LE(uplink.steady() / kLink, 4);
+}
+
 }  // namespace
 }  // namespace tallyrun::measure
