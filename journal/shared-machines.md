@@ -31,6 +31,57 @@ So whether the emulator stops makes little difference any more. The runs in [the
 
 The lab still costs a machine about 1.6 cores beside its nodes' 2: the emulator 0.5, and the rest for the clients and the tunnels. One that is left with two cores or fewer **really cannot keep up**, and had 0.1 to 0.3 of them idle. So we went on with eight cores.
 
+## Against 0.6.0
+
+**The targets, 0.80 and 900 ms, are not both met:** the share is about there, and the p99 is not. These runs are all from one set of 25 machines with eight cores, and have the mended lab.
+Hogs took 62% of three machines, and other tenants about half of two more. The first six alternate, with 40 + 40 s and seeds 1, 2 and 3.
+
+| | lost, at the two worst | share | p50; p99, ms |
+| --- | --- | --- | --- |
+| `2265124f` | 4.5, 3.7 · 4.6, 3.4 · 4.8, 1.9 | 0.753 · 0.769 · 0.823 | 978 · 929 · 893; 2,635 · 1,725 · 1,438 |
+| this entry's changes, and the first for [late members](a-late-member.md) | 4.4, 4.0 · 4.6, 2.5 · 4.7, 4.3 | 0.825 · 0.859 · **0.773** | 990 · 802 · **1,097**; 1,511 · 1,169 · **1,607** |
+| the same once more, with probes | 4.6, 4.1 | 0.771 | 1,275; 1,848 |
+| with [a bound on readings](#an-uplink-of-2700-mbits) and [late threads](a-late-thread.md), with probes; seeds 1 and 3 | 4.6, 4.1 · 4.9, 3.7 | 0.790 · 0.814 | 917 · 908; **2,751** · 1,330 |
+| without hogs: `2265124f` | 4.7, 3.8 | 0.836 | 877; 1,318 |
+| without hogs: as built | 4.8, 3.1 | 0.838 | 782; 1,161 |
+
+The third pair went the other way, and the second machine then lost twice as much. In the run with 2,751 ms, one punctual machine's disk stood still for two seconds.
+
+## Where the time goes
+
+On those machines, with hogs: `a150ab0d` before, and the run with seed 3 after. The limit is 4.87 MB/s, and 205 ms at p50 and 290 at p99, [counted as before](where-the-time-goes.md#the-table).
+We followed a third of the blocks from the last reader back along the chunk that came last. Typical batches are those from p45 to p55. Ways are means, in ms.
+
+| | before: typical; slowest 2% | after: typical; slowest 2% |
+| --- | --- | --- |
+| **Share** | 0.751 | 0.814 |
+| **Saved until read by the last member:** p50; p99 | 971; 1,782 | 908; 1,330 |
+| by the last on a punctual machine | 788; 1,491 | 730; 1,098 |
+| offered until saved (before 0) | 746; 839 | 892; 712 |
+| first hop | 60; 15 | 53; 41 |
+| in the relay, and under way | 477; **1,006** | 411; 463 |
+| repair | 7; 236 | 18; 399 |
+| in the reader's socket | 32; 25 | 25; 51 |
+| gathered, checked and stored | 57; 74 | 50; 59 |
+| sync | 142; 165 | 180; 196 |
+| votes, beyond that | 80; 59 | 49; 34 |
+| recording the commit, and reading | 114; 136 | 125; 122 |
+| **Half · 90% · the last,** of the typical batch: received | 538 · 569 · 633 | 478 · 510 · 565 |
+| synced | 558 · 667 · 874 | 498 · 620 · 831 |
+| committed | 700 · 766 · 891 | 642 · 713 · 836 |
+| read | 722 · 803 · 969 | 668 · 738 · 911 |
+| **The last reader** was on one of the five or six starved machines | 98%; 97% | 100%; 100% |
+| its last chunk came from one | 19%; 73% | 19%; 60% |
+| **The median machine,** of eight cores: nodes; idle; lost | 2.1; 3.4; 0.7 | 2.0; 3.8; 0.3 |
+| plans that a receiver limited | none | none |
+
+Punctual members' uplinks were 99% full in both.
+
+## An uplink of 2,700 Mbit/s
+
+The first run with probes had relays' queues of 366 ms, where 220 are usual. One starved member's estimate had leapt from 20 Mbit/s to about 2,700, judging by the plans. It relayed nothing, so it never learned better, and every plan was half too high.
+A sample's span can be next to nothing: when a machine lets its probes go all at once, or when a stall is left out of it. We did not find which it was. One reading now at most doubles an uplink's estimate, and the three runs since had no such leap. We do not know whether the alternating runs had one.
+
 ## A late machine is no narrow downlink
 
 A virtual machine that waits for a core holds datagrams up before its kernel stamps them. All probes are then late alike, which is how a node knows a queue on its downlink. Two rules allowed for that, both only above 96 members.
@@ -60,7 +111,7 @@ Four members of the thousand still halved their estimates at some time in that r
 
 | | lost | share | p50; p99, ms | reports of a collapse |
 | --- | --- | --- | --- | --- |
-| dips are not followed | 4.0 | 0.54, though all but its members read 0.88 | 9,164; 22,740 | 3 |
+| dips are not followed | 4.0 | 0.54, though about 0.87 was saved | 9,164; 22,740 | 3 |
 | they are | 3.8; 4.0 | 0.73; 0.51 | 1,917; 5,845, and 3,202; 11,251 | 2; 2 |
 | **and the socket's losses do not count** | 4.1 | 0.63 | 2,845; 8,999 | 0 |
 | and a late laggard may ask for more at once | 4.1 | 0.53 | 3,744; 11,363 | 0 |
@@ -101,6 +152,11 @@ By our count, a voter's votes for a thousand readers need about half of such an 
 
 ## What stands in the way
 
+- **A block takes 380 ms to get through a starved reader,** and 35 through a punctual one. Half of that is its sync, and a third the record of its commit and the reading. On a machine that lacks cores, each hand-over between threads waits for one.
+- **Punctual readers leave no room for that.** They have 610 to 730 ms at p50. With the quietest machines that we had, of which the worst lost 1.5 cores, the network had 0.887 and a p99 of 780 ms.
+- **A hundred voters miss the promise of 600 ms even in the simulator.** Storing a block everywhere takes 545 ms at p99, and votes that left at once would make that 642. A shorter queue buys 28 ms for 0.8 points of share.
+- **Starved members' uplinks are partly lost.** Those of small ones often do not become hubs: about half of the starved members relayed.
+- **Late relays still overflow their uplinks,** by up to 240 datagrams a second on a machine. A third of the slowest batches waited for such a repair, for about a second.
 - **A machine that cannot keep up** slows everybody, as it should, but in swings between a tenth of the load and all of it.
 
 ## Wrong guesses
@@ -110,3 +166,7 @@ By our count, a voter's votes for a thousand readers need about half of such an 
 - **Pivots would work among two hundred.** They bring the votes 20 ms sooner, and the others' blocks as much later.
 
 `AnOrigin.GoesOnServingOnOverloadedLinksThatDropWithoutQueueing` failed on two builds in which small networks' votes waited for trains too. It plays just above the rate, 0.58 Mbit/s, at which its time runs out. Of 85 rates between 0.585 and 0.7 it failed at three with the first form of both rules, and at one, 0.6121, without any change.
+
+In one run of two hundred members, the quietest, the worst origin's share was 0, though all nodes ran and nothing was violated. We had not kept its logs. In the twelve later runs every origin saved.
+
+The probes, scripts and switches are in the commit "Keep the probes and switches for shared machines in the history".
