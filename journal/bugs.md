@@ -25,7 +25,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B163, B164 | fixed | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B165 | partly: "a wrong address alone" | [b164-clients-at-the-wrong-node](bug-b164-clients-at-the-wrong-node.md) |
 | B166 | fixed | [b166-resubmit-lets-the-last-copy-go](bug-b166-resubmit-lets-the-last-copy-go.md) |
-| B167 | fixed, but for the corners in its entry | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
+| B167 | fixed, but for "a copy under 0.6.0" | [b167-removal-forgets-a-batch](bug-b167-removal-forgets-a-batch.md) |
 | B168 | fixed; the bound now grows with the disk | [b168-orphans-dropped](bug-b168-orphans-dropped.md) |
 | B169 | fixed | [b169-three-faults](bug-b169-three-faults.md) |
 | B170, B171, B174 | fixed | [b170-a-fork-ends-only-commits](bug-b170-a-fork-ends-only-commits.md) |
@@ -97,7 +97,7 @@ Outside tests and readings of 2265124f listed B146 to B230. Later ones found B23
 | B244 | fixed | [b244-tentative-reader-at-a-standby](bug-b244-tentative-reader-at-a-standby.md) |
 | B245 | fixed | [b245-set-since-by-a-short-name](bug-b245-set-since-by-a-short-name.md) |
 | B246, B247, B253 | fixed | [b246-settlement-after-a-snapshot](bug-b246-settlement-after-a-snapshot.md) |
-| an unfit standby; two gauges | fixed | [unfit-standby](bug-unfit-standby.md) |
+| an unfit standby; two gauges | fixed, but for "a node's own files" | [unfit-standby](bug-unfit-standby.md) |
 | B248, B249, B255 | fixed, if the node has a seal | [b177-archive-in-pieces](bug-b177-archive-in-pieces.md) |
 | B250 | fixed | [expelled-members-archive](bug-expelled-members-archive.md) |
 | B251 | fixed | [b186-refetching-a-fork](bug-b186-refetching-a-fork.md) |
